@@ -11,6 +11,7 @@ import pytest
 from tests.support.loops import on_loop, until
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually, is_running
+from tests.worker import rig
 from tests.worker.rig import Bench
 from tidegraph import Client, LocalCluster
 from tidegraph.protocol.names import graph_id
@@ -165,6 +166,35 @@ async def test_few_small_executors_are_kept_once_they_are_disused():
         assert not any(executor.child.dying for executor in idle)
         bench.executors.tick(executors.clock() + 60)
         assert [executor.child.dying for executor in idle] == [False, True, False, True, False]
+
+
+@on_loop
+async def test_a_client_that_has_had_to_start_one_again_keeps_them_for_longer():
+    async with Bench() as bench:
+        pool = bench.executors
+        first = await idle_executors(pool, [1, 2, 3, 4])
+        pool.tick(executors.clock() + 60)
+        assert [executor.child.dying for executor in first] == [True, True, False, False]
+        again = await idle_executors(pool, [1, 1, 1, 5])
+        pool.tick(executors.clock() + 60)
+        assert [x.child.dying for x in (*first[2:], *again)] == [True, *[False] * 5]
+        pool.tick(executors.clock() + 3600)
+        assert sum(not x.child.dying for x in (*first, *again)) == 2
+
+
+@pytest.mark.parametrize(("memory", "is_shared"), [(600_000_000, True), (60_000_000, False)])
+@on_loop
+async def test_a_small_worker_shares_what_an_executor_had_when_it_was_ended_for_room(
+    memory, is_shared, monkeypatch
+):
+    def inherits():
+        return ["numpy" in sys.modules, __import__("numpy")][0]
+
+    monkeypatch.setattr(rig, "MEMORY", memory)
+    async with Bench() as bench:
+        assert [await bench.call(inherits, client=client) for client in (1, 2, 3)] == [False] * 3
+        bench.executors.shrink_to(0)
+        assert await bench.call(inherits, client=1) is is_shared
 
 
 @on_loop

@@ -102,9 +102,7 @@ class WorkerCore(WorkerState):
                 running.start_runs(self)
                 if self.extra:
                     running.fill_extra_slots(self)
-                running.fill_side_slot(self)
-        if self.side_at <= now:  # it has been filled, or nothing may start
-            self.side_at = NEVER
+                running.fill_side_slots(self)
         if self.deferred or self.oversized or self.held or self.starved_at != NEVER:
             running.watch_starvation(self)
         if self.status == Status.DRAINING:

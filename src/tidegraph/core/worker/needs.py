@@ -49,7 +49,7 @@ def free_slots(w: WorkerState) -> list[Slot]:
     return free
 
 
-def _next_run(w: WorkerState, lane: Lane) -> Run | None:
+def next_run(w: WorkerState, lane: Lane) -> Run | None:
     while lane.ready:
         if (run := w.runs.get(lane.ready[0][1])) and run.state == READY:
             return run
@@ -57,16 +57,11 @@ def _next_run(w: WorkerState, lane: Lane) -> Run | None:
     return None
 
 
-def is_plain(w: WorkerState, lane: Lane) -> bool:
-    """Whether it has a run ready, and that needs nothing but a slot."""
-    return (run := _next_run(w, lane)) is not None and not _of(run)
-
-
 def must_wait(w: WorkerState, lane: Lane, awaited: set[str], free: int) -> bool:
     """``awaited`` has what lanes with an earlier turn are waiting for, and gains this one's."""
     if _EVERYTHING in awaited:
         return True
-    if (run := _next_run(w, lane)) is None or not (need := _of(run)):
+    if (run := next_run(w, lane)) is None or not (need := _of(run)):
         return False
     left, need = dict(w.resources), {name: x for name, x in need.items() if name != SLOTS}
     for holder in _holders(w.slots):

@@ -3,7 +3,7 @@
 from heapq import heappop, heappush
 from typing import Final
 
-from tidegraph.core.worker import bundles, crowding, memory, needs, side_slot, units
+from tidegraph.core.worker import bundles, crowding, memory, needs, side_slots, units
 from tidegraph.core.worker.abandoning import (
     GATHERED_GRACE,
     abandon,
@@ -300,18 +300,18 @@ def fill_extra_slots(w: WorkerState) -> None:
             w.counters["batches in extra slots"] += _start_batch(w, lane, _extra_slot(w), usable)
 
 
-def fill_side_slot(w: WorkerState) -> None:
-    if lane := side_slot.due_lane(w):
-        slot = _extra_slot(w)
-        slot.is_side = _start_batch(w, lane, slot, 1)
-        w.counters["batches in the side slot"] += slot.is_side
+def fill_side_slots(w: WorkerState) -> None:
+    while lane := side_slots.due_lane(w):
+        lane.side_at, slot = NEVER, _extra_slot(w)
+        slot.side_user = lane.user
+        w.counters["batches in side slots"] += _start_batch(w, lane, slot, 1)
 
 
 def _extra_slot(w: WorkerState) -> Slot:
     if (slot := next((slot for slot in w.slots if slot.extra and slot.unused), None)) is None:
         w.slots.append(slot := Slot(len(w.slots), extra=True))
         w.instructions.append(AddSlot())
-    slot.is_side = False
+    slot.side_user = None
     return slot
 
 
@@ -419,9 +419,7 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             lane.passed_by / 1e6,
         )
     )
-    lane.passed_by, slot.client = 0, client_of(lane.graph)
-    if lane.prompt:
-        w.side_at = NEVER
+    lane.passed_by, lane.side_at, slot.client = 0, NEVER, client_of(lane.graph)
 
 
 def on_grant(w: WorkerState, grant: Grant) -> None:
@@ -520,7 +518,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     if (longest := max(news.micros)) > BATCH_MICROS:
         _lengthen_turns(w, lane, min(longest, LONGEST_TURN_MICROS))
     if lane.prompt:
-        side_slot.note_runs(w, lane, longest)
+        side_slots.note_runs(w, lane, longest)
         if affordable >= len(news.micros):
             w.hurried = False  # that kept nobody waiting
     if uploads:

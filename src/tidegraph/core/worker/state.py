@@ -219,6 +219,7 @@ class Lane:
         self.unwritten_bytes = 0
         self.senior_since: dict[int, float] = {}  # by task: see ``crowding``
         self.halted = 0  # runs up to this one are handed back, unless they have started
+        self.side_at = NEVER  # when it will have waited long enough: see ``side_slots``
         self.bulky = False  # it has large values: see ``units``
         self.unit, self.retried, self.prompt = 0, False, False  # as in the latest ``Assign``
 
@@ -226,8 +227,8 @@ class Lane:
 class Slot:
     def __init__(self, index: int, extra: bool = False) -> None:
         self.index = index
-        self.extra = extra  # it is only for users who have been lent one, or else ``is_side``
-        self.is_side = False  # for its latest batch: see ``side_slot``
+        self.extra = extra  # it is only for users who have been lent one, or else a side slot
+        self.side_user: str | None = None  # if its latest batch had it as one of ``side_slots``
         self.client = -1  # of that batch, whose executor it still has
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
@@ -328,7 +329,7 @@ class WorkerState:
         self.report_by = NEVER  # when the reports that are being held back must go
         self.unreported = 0  # bytes that those runs have stored or read, and a release may free
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn
-        self.side_at = NEVER  # when prompt lanes will have waited long enough: see ``side_slot``
+        self.side_at = NEVER  # the earliest of the lanes' that may have one
         self.lengthy: set[str] = set()  # users whose latest prompt runs were long
         self.reported_at = -NEVER
         self.hurry_at = NEVER  # from when those reports go at once if work is running low

@@ -7,6 +7,7 @@ true until it takes it back. Nothing here reads the core's state.
 from collections import Counter
 from collections.abc import Callable
 from itertools import islice
+from typing import Final
 
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
@@ -15,6 +16,8 @@ from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
 Executor = tuple[int, int]  # a slot and a generation
+
+_SIDE_SLOTS: Final = 2
 
 
 class Conduct:
@@ -48,7 +51,7 @@ class Conduct:
         self._allotted: dict[str, int] = {}  # slots, by user
         self._extra: dict[int, int] = {}  # slots, by graph
         self._prompt: set[int] = set()  # graphs whose latest assignment was
-        self._side: io.Execute | None = None  # the latest batch in a slot that was not lent
+        self._side: dict[int, io.Execute] = {}  # by slot: the latest batch that it was not lent for
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
         self._killed: list[int] = []  # slots, in this step
@@ -292,8 +295,10 @@ class Conduct:
             theirs = [x for x in batches if self._users[x.order.assignments[0]] == user]
             if len(theirs) >= self._extra[order.graph]:
                 check(order.graph in self._prompt, "a slot that was not lent:", order)
-                check(all(x.order is not self._side for x in batches), "two side slots:", order)
-                self._side = order
+                side = [x for x in batches if x.order is self._side.get(x.order.slot)]
+                is_first = not any(x in theirs for x in side)
+                check(is_first and len(side) < _SIDE_SLOTS, "too many side slots:", order)
+                self._side[order.slot] = order
 
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
