@@ -123,6 +123,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Keeping slots: why a graph got less than its share](keeping-slots.md)
+- [Side slots: where a small graph's slowest seconds went](side-slots.md)
 - [Why chaos missed its bound](why-chaos-missed-its-bound.md)
 - [Admitting graphs by the room that they need](room.md)
 - [Pinning a graph with `resources=`](pinned-graphs.md)

@@ -39,6 +39,26 @@ async def test_spilled_values_share_one_nameless_file_that_goes_with_them(tmp_pa
         await until(lambda: not open_files_under(tmp_path))
 
 
+@pytest.mark.parametrize("size", [300, 5000, 48_000])
+@on_loop
+async def test_deleted_values_give_their_disk_back_whatever_their_size(size, tmp_path):
+    draw = random.Random(size)
+    values = {name: draw.randbytes(size + name % 7) for name in range(1, 4_000_000 // size)}
+    with Holder(tmp_path) as holder:
+        for name, data in values.items():
+            put(holder.store, name, data)
+        await holder.spill(list(values))
+        (file,) = open_files_under(tmp_path)
+        names = draw.sample(list(values), len(values))
+        kept, dead = names[:3], names[3:]
+        for first in range(5):
+            holder.store.delete(dead[first::5])
+        most = len(kept) * (size + 3 * os.stat(file).st_blksize) + 32_000
+        await until(lambda: 512 * os.stat(file).st_blocks <= most)
+        assert await load(holder, kept) == Loaded(2, [])
+        assert [content(holder.memory[name]) for name in kept] == [values[x] for x in kept]
+
+
 @pytest.mark.parametrize("truncate", [False, True])
 @on_loop
 async def test_damaged_values_are_lost_and_their_neighbours_are_not(truncate, tmp_path):

@@ -1,13 +1,14 @@
 """Values on disk. Whatever can block is called from the store's threads.
 
 Spill files have no name, so they vanish with the worker however it ends. Each takes many values,
-one after another, and is closed when the last of them has been forgotten. Checksums stay in
-memory, one for each block, so that any block can be checked without reading the rest.
+one after another, and gives back each page of the disk when the last value in it goes. Checksums
+stay in memory, one for each block, so that any block can be checked without reading the rest.
 """
 
 import contextlib
 import os
 import tempfile
+import threading
 import time
 import weakref
 from array import array
@@ -25,6 +26,7 @@ from tidegraph.values.segments import Stored, punch_hole, reserve, view_of, writ
 _FILE_BYTES: Final = 256 << 20
 _RESERVED_BYTES: Final = 8 * PIECE_BYTES  # at a time, since a value may be given up
 _SPLIT_BLOCK: Final = 8 << 10  # a split is read in short ranges, and any other value in pieces
+_LARGEST_PAGE: Final = 64 << 10  # network storage names a far larger size than it allocates by
 _RETRY_PAUSES: Final = 0.0, 0.001, 0.02  # short, since a dead disk may have thousands of values
 
 
@@ -35,6 +37,28 @@ class _File:
             self.fd = os.dup(file.fileno())
         self.end = 0
         weakref.finalize(self, dispose, [self.fd]).atexit = False
+        self._page = min(os.fstat(self.fd).st_blksize, _LARGEST_PAGE)
+        self._ends = array("I")  # for each page, how many values begin or end there
+        self._counting = threading.Lock()
+
+    def hold(self, start: int, size: int) -> None:
+        first, last = self._pages(start, size)
+        with self._counting:
+            self._ends.frombytes(bytes(self._ends.itemsize * max(last + 1 - len(self._ends), 0)))
+            self._ends[first] += 1
+            self._ends[last] += 1
+
+    def let_go(self, start: int, size: int) -> range:
+        """Gives the bytes of the pages that no other value has a part of."""
+        first, last = self._pages(start, size)
+        with self._counting:
+            self._ends[first] -= 1
+            self._ends[last] -= 1
+            first, stop = first + bool(self._ends[first]), last + (not self._ends[last])
+        return range(first * self._page, stop * self._page)
+
+    def _pages(self, start: int, size: int) -> tuple[int, int]:
+        return start // self._page, (start + max(size - 1, 0)) // self._page
 
 
 class Place(NamedTuple):
@@ -86,10 +110,17 @@ def _checksums(piece: memoryview, block: int) -> list[int]:
     return [xxh3_64_intdigest(piece[at : at + block]) for at in range(0, len(piece), block)]
 
 
-def free_space(places: Iterable[Place]) -> None:
-    """Give blocks back ahead of the file's end, where the file system can."""
-    for place in places:
-        punch_hole(place.file.fd, place.start, place.size)
+def free_space(places: Iterable[Place], step: Callable[[], object] = bool) -> None:
+    """Once for each place, and not during a write. It calls ``step`` before using the disk."""
+    holes: list[tuple[_File, range]] = []
+    for place in sorted(places, key=lambda place: (place.file.fd, place.start)):
+        if hole := place.file.let_go(place.start, place.size):
+            if holes and holes[-1][0] is place.file and holes[-1][1].stop == hole.start:
+                hole = range(holes.pop()[1].start, hole.stop)
+            holes.append((place.file, hole))
+    for file, hole in holes:
+        step()
+        punch_hole(file.fd, hole.start, len(hole))
 
 
 class SpillWriter:
@@ -126,13 +157,14 @@ class SpillWriter:
 def _append(
     file: _File, values: dict[int, Stored], is_held: Callable[[int], bool]
 ) -> dict[int, Place]:
-    places = {}
+    places, given_up = {}, []
     written, gathered = file.end, bytearray()
     for value, stored in values.items():
         view, start, checksums = view_of(stored), written + len(gathered), array("Q")
         block = _SPLIT_BLOCK if view and view[0] == PIECES else PIECE_BYTES
         for offset in range(0, len(view), PIECE_BYTES):
             if not is_held(value):
+                given_up.append(Place(file, start, offset, checksums, block))
                 break
             piece = view[offset : offset + PIECE_BYTES]
             if len(piece) == PIECE_BYTES and not offset % _RESERVED_BYTES:
@@ -146,4 +178,7 @@ def _append(
         else:
             places[value] = Place(file, start, len(view), checksums, block)
     file.end = write_at(file.fd, gathered, written)
+    for place in (*places.values(), *given_up):
+        file.hold(place.start, place.size)
+    free_space(given_up)
     return places

@@ -132,11 +132,17 @@ class Store:
     def delete(self, values: list[int]) -> None:
         self.evict(values)
         if self._disk:
-            places = [self._disk.pop(value, None) for value in values]
-            if large := [place for place in places if place and place.size >= LARGE]:
-                self._writer.start([], lambda step: _free(large, step))
+            self._free([self._disk.pop(value) for value in values if value in self._disk])
             if self._readers.stalled:
                 self._end_pointless_waits()
+
+    def _free(self, places: list[Place]) -> None:
+        def free(step: Callable[[], None]) -> dict[int, Place]:
+            free_space(places, step)
+            return {}
+
+        if places:
+            self._writer.start([], free)
 
     def tick(self, now: float) -> None:
         elapsed, self._ticked_at = now - self._ticked_at, now
@@ -224,10 +230,10 @@ class Store:
                 return
             error = _HUNG if writing.cancelled() else writing.exception()
             if error is None:
-                for value, place in writing.result().items():
-                    self.bytes_spilled += place.size
-                    if value in self.memory:
-                        self._disk[value] = place
+                places = writing.result()
+                self.bytes_spilled += sum([place.size for place in places.values()])
+                self._disk.update((x, place) for x, place in places.items() if x in self.memory)
+                self._free([place for x, place in places.items() if x not in self.memory])
             else:
                 error.__traceback__ = None  # its frames would keep the values alive
                 if not self._spill_failing:
@@ -360,13 +366,6 @@ class Store:
         # A value that was deleted while it was being read only looks damaged.
         self._lose([v for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place])
         return damaged
-
-
-def _free(places: list[Place], step: Callable[[], None]) -> dict[int, Place]:
-    for place in places:
-        step()
-        free_space([place])
-    return {}
 
 
 def _read_scattered(reads: list[_Read], step: Callable[[], None]) -> set[int]:
