@@ -1,4 +1,4 @@
-"""A worker's core alone: which slot a batch gets, when all are in long runs and when some are free."""
+"""A worker's core alone: which slot a batch gets, and when it gets one more."""
 
 import pytest
 
