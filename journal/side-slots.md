@@ -34,7 +34,13 @@ What side slots finish counts as the worker's progress, and could [hide a stalle
 
 ## What it gained
 
-MEASURED
+`lab-night --total 8GB --users 24 --workers 1 --slots 4`, without quantiles or Zarr, on four cores of a busy machine. These are the slowest small graphs of about 30, in seconds, from one run each.
+
+| f2495060 | 3.23, 1.20, 1.13, 0.48 |
+|---|---|
+| With side slots | 2.88, 0.36, 0.29, 0.25 |
+
+**The slowest is the night's first, and has another cause.** No graph has been timed yet, so queues are short and nothing is prompt. Its last task then waits at the scheduler until each newcomer has had a first turn, and each of those starts an executor. With tiny graphs prompt in such a crowd, the slowest took 1.0 s.
 
 ## A free slot that has the client's executor
 
