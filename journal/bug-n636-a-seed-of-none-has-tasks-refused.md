@@ -6,8 +6,10 @@
 
 **Cause.** NumPy's generator shows that `seed` was called, but shows that it had no argument only until the next draw.
 
-**What was tried.** Running the generator backwards finds a real seed, but only within a bound, and a script that seeds may draw millions of numbers. To take "not found" for chance would be silently wrong for those. A wrapper around `numpy.random.seed` would be another function than the one that numba knows. Giving the script's generator the bits that executors use, which hear of each seeding, is the next thing to try.
+**What was tried.** Running the generator backwards finds a real seed, but only within a bound, and a script that seeds may draw millions of numbers. To take "not found" for chance would be silently wrong for those. A wrapper around `numpy.random.seed` would be another function than the one that numba knows.
 
-**Open.** Python's `random` is not affected.
+**Fix.** From Tidegraph's import on, the script's generator has bits of a subclass, in the same state, which hear of each seeding (`integrations/in_client/numpy_seeding.py`). They note which seeding each state was read under. So a state that is put back belongs to its old seeding, or to none, and any other counts as a seed. That also mends `set_state` for V418.
 
-**Test.** `tests/bugs/test_scripts_changes.py`.
+**Cost.** None for a draw. What the script did before it imported Tidegraph is judged by the state alone, as before.
+
+**Test.** `test_a_seed_of_none_is_none_even_after_draws` and the next four, in `tests/client/test_scripts_seeds.py`.

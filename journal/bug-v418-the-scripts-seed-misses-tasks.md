@@ -17,9 +17,7 @@ The modules of botocore, aiohttp and the like that draw a pause before a retry g
 
 ## What is still open
 
-`tests/bugs/test_scripts_changes.py` shows these. The rule for seeds also refuses some right programs: N624 and N636.
-
-**`np.random.set_state` with no `seed`** leaves no trace in the generator. It needs the same cure as [N636](bug-n636-a-seed-of-none-has-tasks-refused.md).
+`tests/bugs/test_scripts_changes.py` shows these. The rule for seeds also refuses some right programs: N624. `np.random.set_state` with no `seed` was mended with [N636](bug-n636-a-seed-of-none-has-tasks-refused.md).
 
 **The script's changes to a library.** Four common ones [now travel](faithful-images.md#common-set-ups), whoever makes them. For the rest we tried judging a script as a module is judged, on twelve short model-written scripts. It caught both that tasks needed, in 0.4 and 0.9 s. It also refused six of the ten whose tasks needed nothing: for a color map, a start method, rich's tracebacks, a boto3 session, a locale, and a call of fastavro. A script does much that is only for itself, so that would fail ordinary programs. To refuse only graphs whose code names the changed library would spare most of those six, and is the next thing to try.
 

@@ -35,23 +35,12 @@ def test_a_program_has_the_scripts_variable_or_its_task_raises(rig, tmp_path):
     expect(found == subprocess.check_output(["sh", program]), "it has the worker's")
 
 
-@open_bug("N636: after a draw, NumPy's state does not show that its seed was by chance")
-def test_tasks_may_draw_after_a_seed_of_none(client):
-    np.random.seed(None)
-    np.random.random()
-    try:
-        client.gather([client.submit(np.random.random, pure=False) for _ in range(2)])
-    except TaskError as error:
-        expect("give each task a seed" not in str(error), "they were refused")
-        raise
-
-
-@open_bug("N624: any draw counts, though the answer does not depend on it")
-def test_a_script_that_seeds_may_fit_models_that_are_not_random(client):
+@open_bug("N624: a draw counts unless its library is known to drop it")
+def test_a_script_that_seeds_may_make_any_call_that_drops_what_it_draws(client):
     def fit(target):
-        from sklearn.linear_model import LassoCV
+        from sklearn.tree import DecisionTreeRegressor
 
-        return LassoCV(cv=2).fit(np.eye(4), [0, 1, 2, target]).alpha_
+        return DecisionTreeRegressor().fit([[0], [1]], [0, target]).predict([[1]])
 
     np.random.seed(0)
     try:
@@ -59,13 +48,3 @@ def test_a_script_that_seeds_may_fit_models_that_are_not_random(client):
     except TaskError as error:
         expect("give each task a seed" not in str(error), "they were refused")
         raise
-
-
-@open_bug("V418: NumPy's generator does not show that its state was set")
-def test_a_state_that_the_script_sets_reaches_a_task_or_it_raises(client):
-    np.random.set_state(np.random.RandomState(0).get_state())
-    try:
-        found = client.submit(np.random.random, pure=False).result()
-    except TaskError:
-        return
-    expect(found == np.random.RandomState(0).random(), "it drew other numbers")

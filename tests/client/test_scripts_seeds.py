@@ -2,7 +2,10 @@
 
 # ruff: noqa: F811
 
+import contextlib
 import random
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -100,6 +103,107 @@ def test_a_seed_that_the_script_has_taken_back_is_none(run):
     random.seed(1)
     random.setstate(state)
     assert run(random.random) != run(random.random)
+
+
+def test_a_seed_of_none_is_none_even_after_draws(run):
+    np.random.seed(None)
+    np.random.random(1000)
+    assert run(np.random.random) != run(np.random.random)
+
+
+@pytest.mark.parametrize("seeds", [False, True])
+def test_so_is_a_state_by_chance_that_is_put_back(run, seeds):
+    state = np.random.get_state()
+    if seeds:
+        np.random.seed(1)
+    np.random.random(1000)
+    np.random.set_state(state)
+    assert run(np.random.random) != run(np.random.random)
+
+
+def test_a_seeded_state_that_is_put_back_is_no_new_seed(run):
+    np.random.seed(7)
+    assert run(np.random.random) == serial(np.random, 7)
+    state = np.random.get_state()
+    np.random.seed(1)
+    np.random.set_state(state)
+    with refused():
+        run(np.random.random)
+
+
+def test_a_state_that_the_script_sets_is_a_seed(run):
+    np.random.set_state(np.random.RandomState(690).get_state())
+    assert run(np.random.random) == serial(np.random, 690)
+    with refused():
+        run(np.random.random)
+
+
+def test_a_seed_from_before_our_import_goes_on_as_it_would(lone, load):
+    script = f"""
+import numpy as np
+np.random.seed(7), np.random.normal()
+import tidegraph
+serial = np.random.RandomState(7).normal(size=3)
+with tidegraph.Client({str(lone.cluster_file)!r}) as client:
+    assert list(client.submit(np.random.normal, size=2).result()) == list(serial[1:])
+assert list(np.random.normal(size=2)) == list(serial[1:])
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_spare_normal_number_is_a_draw_too(run):
+    np.random.seed(7)
+    np.random.normal()
+    assert run(np.random.normal) == np.random.RandomState(7).normal(size=2)[1]
+    with refused():
+        run(np.random.normal)
+
+
+DROPPING = """
+import numpy, scipy.interpolate, scipy.linalg
+from sklearn import covariance, ensemble, linear_model, svm
+X = numpy.random.default_rng(0).normal(size=(60, 3))
+Y = X[:, 0] + X[:, 1] ** 2
+def call(text, draws):
+    return eval(text), draws and numpy.random.random()
+"""
+UNUSED = [
+    "linear_model.LassoCV(cv=2, alphas=5).fit(X, Y).coef_",
+    "linear_model.ElasticNetCV(cv=3, alphas=5, n_jobs=3).fit(X, Y).coef_",
+    "linear_model.MultiTaskLasso().fit(X, X).coef_",
+    "covariance.GraphicalLasso().fit(X).precision_",
+    "svm.LinearSVC().fit(X, Y > 1).coef_",
+    "ensemble.HistGradientBoostingRegressor(max_iter=2).fit(X, Y).predict(X)",
+    "scipy.linalg.logm(X.T @ X)",
+    "scipy.interpolate.BarycentricInterpolator(X[:5, 0], Y[:5])(0)",
+]
+USED = [
+    "linear_model.LassoCV(cv=2, alphas=5, selection='random').fit(X, Y).coef_",
+    "svm.LinearSVC(dual=True, C=0.01).fit(X, Y > 1).coef_",
+    "ensemble.HistGradientBoostingRegressor(max_iter=2, early_stopping=True).fit(X, Y).predict(X)",
+    "ensemble.HistGradientBoostingRegressor(max_iter=2, max_features=0.5).fit(X, Y).predict(X)",
+]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("call", UNUSED + USED)
+def test_any_number_of_tasks_may_draw_a_seed_that_they_do_not_use(run, load, call):
+    helper = load(DROPPING)
+    np.random.seed(7)
+    answer, number = helper.call(call, True)
+    np.random.seed(7)
+    np.testing.assert_equal(run(helper.call, call, True), (answer, number))
+    with refused() if call in USED else contextlib.nullcontext():
+        np.testing.assert_equal(run(helper.call, call, False)[0], answer)
+
+
+@pytest.mark.slow
+def test_a_draw_is_not_excused_by_an_earlier_tasks_unused_one(run, load):
+    helper = load(DROPPING)
+    np.random.seed(7)
+    run(helper.call, "svm.SVC().fit(X, Y > 1).n_iter_", False)
+    with refused():
+        run(np.random.randint, 8)
 
 
 def test_a_pause_before_a_retry_is_no_draw(run):

@@ -42,24 +42,28 @@ def read_python(_: Any) -> Values:
 
 
 def read_numpy(numpys: Any) -> Values:
+    """If no seeding has been heard of, as by ``numpy_seeding``, only the state can tell."""
     bits = (shared := numpys.mtrand._rand)._bit_generator
     key = bits.state["state"].get("key") if streams.was_seeded(bits) else None
     is_by_chance = key is not None and key[0] == _TOP and not _has_short_key(key.tolist())
-    return _read("numpy", bits, functools.partial(shared.get_state, legacy=False), is_by_chance)
+    get_state = functools.partial(shared.get_state, legacy=False)
+    return _read("numpy", bits, get_state, is_by_chance, getattr(bits, "seeding", None))
 
 
-def _read(library: str, source: Any, get_state: Any, is_by_chance: bool) -> Values:
+def _read(
+    library: str, source: Any, get_state: Any, is_by_chance: bool, heard: int | None = None
+) -> Values:
     """Only the first few states travel, or a loop's every call would have new settings."""
     if randomness.claim is not None:  # a task's own client
         return {}
     if streams.was_seeded(source):
         streams.mark(source)
-        _latest.pop(library, None)
-        if not is_by_chance:
-            _latest[library] = next(_seedings), []
-    if library not in _latest:
+        _latest[library] = 0 if is_by_chance else next(_seedings), []
+    number, states = _latest.get(library, (0, []))
+    if heard not in (None, number):
+        number, states = _latest[library] = heard or 0, []
+    if not number:
         return {}
-    number, states = _latest[library]
     if len(states) <= _MOST_STATES and states[-1:] != [now := streams.state_of(source)]:
         states.append(now)
     return {"seeding": number, "state": get_state() if len(states) <= _MOST_STATES else None}
@@ -125,6 +129,8 @@ def applied(module: Any, values: Values) -> Iterator[None]:
         undo.callback(streams.unwatch, source)
         undo.callback(vars(source).pop, "listener")
         source.listener, stream.is_serial = stream.seeding, values["state"] is not None
+        if module is not random and (values["state"] or {}).get("has_gauss"):
+            stream.has_used_spare = lambda: not module.get_state(legacy=False)["has_gauss"]
         stream.reinstate()
         yield
 

@@ -9,12 +9,12 @@ second claim allows either such draws in many processes, or numbers that are use
 """
 
 import contextlib
-import copy
 import functools
 import importlib
 import pickle
 import random
 import sys
+import threading
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, Final
 
@@ -30,6 +30,8 @@ SHARED: Final = "shared"
 
 watched: Final[list["Stream"]] = []
 lent: Final[list["Scripts"]] = []
+
+_dropping: Final = threading.RLock()
 
 share: Callable[[str, bytes], bool] | None = None
 """Set by an executor. Like ``randomness.claim``, but in the name of all who call it."""
@@ -86,6 +88,8 @@ class Scripts(Stream):
 
     is_serial = True  # or else the script has drawn since, and this is not its state
 
+    has_used_spare: Callable[[], bool] = bool  # a normal number, which moves no bits
+
     def __init__(self, source: Any, put_back: Callable[[], None], seeding: int) -> None:
         self._put_back = put_back
         self._left: tuple[Any, ...] | None = None  # its state when the running task seeded it
@@ -98,24 +102,27 @@ class Scripts(Stream):
 
     def forget(self) -> None:
         self._put_back()
-        self._left = None
+        self._left = self.after_unused = None
         self.begin()
 
     @contextlib.contextmanager
     def seeding(self, is_by_seed: bool) -> Iterator[None]:
         """A task may have drawn before it seeds, or put the state back and draw afterwards."""
-        self._left = self._left or state_of(self.source)
+        self._left = self._left or self._state()
         yield
-        if not is_by_seed and state_of(self.source) == self._left:
+        if not is_by_seed and state_of(self.source) == self._left[: len(self.last)]:
             self._left = None
 
+    def _state(self) -> tuple[Any, ...]:
+        return state_of(self.source) + ("used",) * self.has_used_spare()
+
     def settle(self) -> bool:
-        now, before = self._left or state_of(self.source), self.last
+        now, before, unused = self._left or self._state(), self.last, self.after_unused
         if now != before or self._left:
             self.forget()
         if now == before or randomness.claim is None:
             return True
-        if now == self.after_unused and share is not None:
+        if now == unused and share is not None:
             share(self._scope, b"")  # the serial run has moved on, so no task may draw after this
         elif not (self.is_serial and randomness.claim(self._scope, b"")):
             raise RuntimeError(randomness.REFUSAL)
@@ -140,17 +147,14 @@ def note_use(generator: Any) -> None:
 
 
 @contextlib.contextmanager
-def unused_draw() -> Iterator[None]:
-    """The block takes one number from ``numpy.random``, and drops it. Any more count as used."""
-    expected = []
-    for stream in [x for x in watched if x.name == SHARED and is_bare(x.source)]:
-        if state_of(stream.source) in (stream.last, stream.after_unused):
-            (ahead := copy.deepcopy(stream.source)).random_raw()
-            expected.append((stream, state_of(ahead)))
-    yield
-    for stream, state in expected:
-        if state_of(stream.source) == state:
-            stream.after_unused = state
+def unused_draws() -> Iterator[None]:
+    """No answer depends on what this brief block takes from ``numpy.random``."""
+    shared = [x for x in watched if x.name == SHARED and is_bare(x.source)]
+    with _dropping if shared else contextlib.nullcontext():
+        unused = [x for x in shared if state_of(x.source) in (x.last, x.after_unused)]
+        yield
+        for stream in unused:
+            stream.after_unused = state_of(stream.source)
 
 
 def settle() -> None:

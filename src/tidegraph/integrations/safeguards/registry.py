@@ -413,7 +413,16 @@ SPEEDUPS: Final = (
             "aiohttp.ClientSession._request",
         ),
     ),
-    Speedup("fitting unseeded models at once", _each("sklearn.", "BaseLibSVM.fit ElasticNet.fit")),
+    Speedup(
+        "running calls that hardly use what they draw at once",
+        (
+            *_each("sklearn.", "BaseLibSVM.fit BaseHistGradientBoosting.fit _fit_liblinear"),
+            *_each("sklearn.enet_coordinate_", "descent descent_gram descent_multi_task"),
+            *_each("sklearn.", "enet_coordinate_descent_sparse sparse_enet_coordinate_descent"),
+            *_each("scipy.", "BarycentricInterpolator.__init__ _onenormest_m1_power"),
+        ),
+    ),
+    Speedup("telling a seed from one by chance", ("numpy.RandomState",)),
     Speedup(
         'joblib\'s backend "dask"', _each("joblib.", "parallel_config.__init__ Parallel.__init__")
     ),
