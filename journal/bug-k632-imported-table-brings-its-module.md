@@ -1,4 +1,4 @@
-# K632: a table from a module brings all of that module (open)
+# K632: a table from a module brings all of that module
 
 **Found by** an independent tester.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Since the fix for V401 the table is the image's, and a module is loaded whole.
 
-**Fix.** None. A copy would do if no own code could reach the table, but a task's arguments can bring any.
+**Fix.** A module's small tables of numbers and texts are a part of their own, which is loaded by itself. The module takes those very objects if it is loaded later. Another module that holds one needs only that part. A copy would not do, since a task's arguments can bring any own code.
 
-**Cost.** That load, once in each executor.
+**Still open** for arrays, objects and large tables. An array may share memory with a value of another part, and an object needs its class.
 
-**Test.** `test_a_table_that_only_the_script_uses_does_not_bring_its_module`, an expected failure.
+**Cost.** One more part for most modules.
+
+**Test.** `test_a_table_that_only_the_script_uses_does_not_bring_its_module`. `test_nor_does_an_array` is an expected failure.

@@ -2210,6 +2210,12 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | `test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards` demands that a new Ada is refused the old one's report, where it demanded an empty log | Stricter, for I403 |
 | The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |
 
+## Modules (0.5.0)
+
+| Change | Why |
+|---|---|
+| The expected failures of V552, V553, V554, V557, K632, N624, N636 and V418's `set_state` became tests that demand the same or more. Those of N636 and `set_state` moved to `test_scripts_seeds.py` | They are mended. What is left of V552, V554, K632 and N624 has a new expected failure each |
+
 ## Harnesses (0.5.0)
 
 | Change | Why |

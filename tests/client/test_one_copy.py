@@ -156,12 +156,125 @@ def test_a_key_or_a_marker_of_a_module_keeps_its_identity(lone, load):
     run_script(lone, script)
 
 
-@open_bug("V554: a task may change its inputs, so most are copies, as are its results")
-def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
+RECORDS = """
+import datetime, enum, functools, numpy
+Kind = enum.Enum("Kind", "LAND SEA")
+class Region:
+    __slots__ = ("name",)
+    def __init__(self, name): self.name = name
+class Station:
+    def __init__(self, name):
+        self.name, self.region, self.kind = name, Region("alps"), Kind.LAND
+        self.since, self.place = datetime.date(1900, 1, 1), (numpy.float32(1), float("nan"))
+    @functools.cached_property
+    def series(self): return [1]
+ALL = [Station("a"), Station("b"), Station("b")]
+def pick(at): return ALL[at]
+def place(station): return ALL.index(station) if station in ALL else None
+def rename(station):
+    station.name += "!"
+    return station, ALL[0].name
+"""
+
+
+def test_a_modules_record_keeps_its_identity(lone, load):
+    h = load(RECORDS)
+    with Client(lone) as client:
+        assert client.gather(client.map(h.place, h.ALL)) == [0, 1, 2]
+        assert client.gather(client.map(h.place, client.scatter(h.ALL))) == [0, 1, 2]
+        assert client.gather(picked := client.map(h.pick, range(3))) == h.ALL
+        assert client.gather(client.map(h.place, picked)) == [0, 1, 2]
+        assert dask.bag.from_sequence(h.ALL).map(h.place).compute() == [0, 1, 2]
+        assert client.submit(h.place, h.Station("a")).result() is None, "it is only alike"
+        assert client.submit(h.Station, "a").result() not in h.ALL
+        kept = dask.delayed(h.pick)(0).persist()
+        h.ALL.insert(0, h.Station("c"))
+        assert dask.delayed(h.place)(kept).compute() == 1
+        assert client.gather(client.map(lambda x: x.series and h.place(x), h.ALL[:1] * 2)) == [0, 0]
+
+
+def test_no_other_task_sees_a_change_to_such_a_record(lone, load):
+    h = load(RECORDS)
+    with Client(lone) as client:
+        renamed = client.gather(client.map(h.rename, [h.ALL[0]] * 4))
+        assert [(x.name, own) for x, own in renamed] == [("a!", "a!")] * 4
+        assert h.ALL[0].name == "a"
+        kept = dask.delayed(h.pick)(0).persist()
+        h.ALL[0].name = "later"
+        assert kept.compute().name == "a"
+
+
+@open_bug("V554: only a digest as the module was loaded could show that no task has changed it")
+def test_so_does_an_object_that_holds_a_list(lone, load):
     helper = load(IDENTITIES)
+    helper.LIST[0].name = ["sea"]
     with Client(lone) as client:
         found = client.submit(lambda x: x in helper.LIST, helper.LIST[0]).result()
     expect(found, "the task took it for another")
+
+
+def test_calls_that_share_a_graph_do_not_see_each_others_changes_to_a_table(lone, load):
+    pathlib.Path("h.py").write_text("import numpy\nTOTALS, ROWS = numpy.zeros(1), [0]")
+    script = """
+        from h import ROWS, TOTALS
+
+        def add(_=None):
+            TOTALS[0] += 1
+            ROWS[0] += 1
+            return TOTALS[0], ROWS[0]
+
+        futures = []
+        for _ in range(12):
+            TOTALS[:] = ROWS[0] = 0
+            futures += client.submit(add), *client.map(add, [0])
+        assert client.gather(futures) == [(1, 1)] * 24
+        assert client.gather(client.map(add, iter(range(6)))) == [(1, 1)] * 6
+    """
+    run_script(lone, script)
+
+
+def test_nor_does_a_graph_that_is_under_way_or_a_retry(lone, load):
+    pathlib.Path("h.py").write_text("ROWS = [0]")
+    script = """
+        import os, time
+        from h import ROWS
+
+        def add(_):
+            ROWS[0] += 1
+            time.sleep(0.02)
+            return ROWS[0]
+
+        def fail_once():
+            if add(0) and not os.path.exists("failed"):
+                os.mkdir("failed")
+                tidegraph.keep_files()
+                raise ValueError
+            return ROWS[0]
+
+        first = client.map(add, range(40))
+        next(tidegraph.as_completed(first))
+        assert client.submit(add, 0, priority=1).result() == 1
+        assert sorted(client.gather(first)) == list(range(1, 41))
+        assert client.submit(fail_once, retries=1).result() == 1
+    """
+    run_script(lone, script)
+
+
+def test_a_table_that_is_also_an_argument_is_the_tasks_own_to_change(lone, load):
+    pathlib.Path("h.py").write_text("import numpy\nA = numpy.zeros(1)")
+    script = """
+        from h import A
+
+        def add(given):
+            given += 1
+            return A[0]
+
+        assert client.gather(client.map(add, [A] * 6)) == [1] * 6
+        assert client.gather(client.map(lambda _, given: add(given), range(6), given=A)) == [1] * 6
+        calls = {f"x{i}": (add, A) for i in range(6)}
+        assert list(client.get(calls, list(calls))) == [1] * 6
+    """
+    run_script(lone, script)
 
 
 def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load):
@@ -202,12 +315,41 @@ def test_the_script_may_seed_such_an_objects_generator_again(lone, load):
     run_script(lone, script)
 
 
-@open_bug("K632: nothing shows that the task cannot reach the module's own table")
 def test_a_table_that_only_the_script_uses_does_not_bring_its_module(lone, load):
-    pathlib.Path("h.py").write_text("T = [1]")
+    pathlib.Path("base.py").write_text("LEVELS = [500]\nclass Other: pass")
+    pathlib.Path("h.py").write_text("import base\nT = {'k': base.LEVELS}\ndef get(t=T): return t")
     script = """
+        import base
         from h import T
-        is_loaded = client.submit(lambda: T and "h" in sys.modules).result()
+
+        def loaded():
+            return T["k"][0], sys.modules.keys() & {"h", "base"}
+
+        def is_one():
+            T["k"].append(850)
+            import h
+            return h.get() is T and h.base.LEVELS == [500, 850]
+
+        assert client.submit(loaded).result() == (500, set())
+        assert client.submit(is_one).result()
+        T["other"] = base.Other()
+        assert client.submit(lambda: type(T["other"]) is base.Other and is_one()).result()
+    """
+    run_script(lone, script)
+
+
+def test_a_module_does_not_need_one_that_only_names_its_table(run, load):
+    base = load("import types\nS = types.SimpleNamespace(t=[1])\ndef get(): return S.t", "base")
+    load("import base, mimetypes\nmimetypes.add_type('a/b', '.c')\nT = base.S.t")
+    assert run(base.get) == [1]
+
+
+@open_bug("K632: only a small table of numbers and texts is loaded by itself")
+def test_nor_does_an_array(lone, load):
+    pathlib.Path("h.py").write_text("import numpy\nA = numpy.ones(1)")
+    script = """
+        from h import A
+        is_loaded = client.submit(lambda: A[0] and "h" in sys.modules).result()
         open("loaded", "w").write(str(is_loaded))
     """
     run_script(lone, script)
@@ -265,12 +407,17 @@ def test_a_class_that_a_task_defines_stays_in_its_bases_register(lone, load):
         expect(client.submit(lambda: helper.NAMES).result() == ["Made"], "it was not there")
 
 
-@open_bug("V557: a view is made again over its base's memory, and not over that array")
 def test_a_modules_view_has_its_base(run, load):
-    helper = load(
-        "import numpy\nBASE = numpy.arange(9)\nVIEW = BASE[2:]\ndef get(): return VIEW.base is BASE"
-    )
-    expect(run(helper.get), "its base was another object")
+    helper = load("""
+        import numpy
+        VIEWS = []
+        BASE = numpy.zeros((3, 4), order="F")
+        VIEWS += BASE[:], BASE[1:, ::-2], BASE.T
+        def get():
+            BASE[2, 3] = 5
+            return [(x.base is BASE, x.sum()) for x in VIEWS]
+    """)
+    assert run(helper.get) == [(True, 5)] * 3
 
 
 @open_bug("N558: only an image knows how to copy one of wrapt's functions")
@@ -325,14 +472,22 @@ def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind, is_b
         assert dask.delayed(helper.is_same)(kept).compute()
 
 
-IN_A_LIST = pytest.param(
-    "T = [enum.Enum('other', 'A')]\ndef make(): return T[0].A",
-    marks=open_bug("V552: only a global, or an entry or attribute of one, is looked for again"),
-    id="in a list",
+HELD_CLASSES = [
+    CLASSES["enumeration"],
+    CLASSES["in a table"],
+    "T = [0, {1: (enum.Enum('other', 'A'),)}]\ndef make(): return T[1][1][0].A",
+    "make = (lambda kind: lambda: kind.A)(enum.Enum('other', 'A'))",
+    pytest.param(
+        "import functools\nkind = functools.cache(lambda: enum.Enum('other', 'A'))\n"
+        "def make(): return kind().A\nmake()",
+        marks=open_bug("V552: a cache may be empty in a later run, so no path leads through one"),
+    ),
+]
+
+
+@pytest.mark.parametrize(
+    "source", HELD_CLASSES, ids=["global", "table", "list", "closure", "cache"]
 )
-
-
-@pytest.mark.parametrize("source", [CLASSES["enumeration"], CLASSES["in a table"], IN_A_LIST])
 def test_a_later_run_of_the_script_finds_such_a_class_again(lone, load, source):
     pathlib.Path("h.py").write_text(f"import dataclasses, enum\n{source}")
     publish = "client.publish_dataset(k=dask.delayed(h.make)().persist(), override=True)"
@@ -470,12 +625,31 @@ def test_a_change_reaches_tasks(run, load, kind):
     assert run(helper.get) == helper.get() != before
 
 
-@open_bug("V553: clearing an empty set leaves no trace")
-def test_clearing_a_set_that_only_tasks_have_filled_reaches_them(run, load):
-    helper = load("X = set()\ndef get(): return X.add(len(X)) or len(X)")
-    run(helper.get)
+CLEARED = {
+    "set()": "X.add(len(X))",
+    "collections.deque()": "X.append(0)",
+    "collections.UserDict()": "X[len(X)] = 0",
+    "collections.OrderedDict()": "X[len(X)] = 0",
+    "type('Own', (set,), {})()": "X.add(len(X))",
+}
+
+
+@pytest.mark.parametrize("made", CLEARED)
+def test_clearing_a_container_that_only_tasks_have_filled_reaches_them(run, load, made):
+    helper = load(f"import collections\nX = {made}\ndef get(): {CLEARED[made]}; return len(X)")
+    assert [run(helper.get), run(helper.get)] == [1, 2]
     helper.X.clear()
-    expect(run(helper.get) == 1, "the task's set was not cleared")
+    assert run(helper.get) == 1
+    assert pickle.loads(pickle.dumps(set.clear)) is set.clear
+
+
+@pytest.mark.parametrize("change", ["T[99]['a'] = 1.0", "T[99]['b'] = T[99].pop('a')", "S.a = 2"])
+def test_a_change_shows_among_many_containers(load, change):
+    helper = load("class C: pass\nS = C(); S.a = 1\nT = [{'a': 1} for _ in range(400)]")
+    before = module_images.capture().digest
+    assert module_images.capture().digest == before
+    exec(change, vars(helper).copy())
+    assert module_images.capture().digest != before
 
 
 def test_what_has_not_changed_keeps_its_image(load):

@@ -64,7 +64,7 @@ def _call_again(future: Future) -> Any:
                 "from compute(wait=False). For that, give the job from client.submit instead"
             )
         earlier = [key for key in call.again.frozen.inputs if key.call.status == "error"]
-    function, keywords, arguments, inputs = call.again.frozen
+    function, keywords, arguments, inputs, _ = call.again.frozen
     small = marshal.dumps([None] * len(inputs))
     return frozen.run(function, results(inputs, Deadline(None)), small, keywords, arguments)
 

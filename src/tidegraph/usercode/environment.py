@@ -115,6 +115,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     shipped_from: tuple[bytes, ...] = ()  # the folders that ``beside`` is of
     release: str = ""  # that sent it, from 0.5.0: see ``executor.old_fingerprints``
     servers: tuple[str, ...] = ()  # that have answered the client: see ``storage_errors``
+    submissions: bytes = b""  # 8 bytes a task, compressed: see ``submission_numbers``
 
 
 def survey() -> dict[str, str]:

@@ -22,6 +22,7 @@ class Part(NamedTuple):
     module: str
     pieces: list[Piece]  # the pickle, and its buffers
     wanted: list[int]  # the indexes in its memo that later ones refer to
+    is_tables: bool = False  # of plain data, which is loaded without the rest of its module
 
 
 class Module(NamedTuple):

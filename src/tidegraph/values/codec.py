@@ -50,6 +50,7 @@ from tidegraph.values import (
     nans,
     origins,
     own_definitions,
+    own_records,
     randomness,
     scripts,
     sentinels,
@@ -149,6 +150,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return place.__reduce__()
         if not self.redefines_classes and own_definitions.is_marker(obj):
             return own_definitions.reduce_marker(obj)
+        if (reduced := own_records.reduce(obj)) is not NotImplemented:
+            return reduced
         if issubclass(type(obj), types.ModuleType) and stray_modules.is_stray(obj):
             self._strays[id(vars(obj))] = obj
             return stray_modules.reduce_stray(obj)
@@ -367,6 +370,8 @@ def encode(
     if referred is None:
         return _pickle(value, origin_of, EqualStringsAsOne, extra)
     while True:
+        if not callable(value):  # arguments, which may hold those tables as well
+            referred = {k: x._replace(is_input=True) for k, x in referred.items()}
         try:
             return _pickle(value, origin_of, _with_stand_ins(pickler, _Referring), extra, referred)
         except _MetShared as met:

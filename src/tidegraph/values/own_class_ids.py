@@ -4,10 +4,12 @@ That is a later run of the script, or a dataset's reader. Saved results hold the
 """
 
 import functools
+import gc
 import itertools
 import json
 import sys
 import types
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,7 +22,7 @@ _serial: Final = itertools.count()
 
 
 def new_tracker(kind: type, path: list[str]) -> str:
-    """An id for a class. The ``path`` is a module, a global, and perhaps a key or an attribute."""
+    """An id for a class. The ``path`` is a module, a global, and steps in ``_entries_of``."""
     return _OWN + json.dumps([roll_calls.SCRIPT, next(_serial), kind.__name__, *path])
 
 
@@ -48,7 +50,7 @@ def _at(module: str, path: list[str]) -> Any:
     except ImportError:
         return None
     for step in path:
-        found = entries_of(found).get(step)
+        found = _entries_of(found).get(step)
     return found
 
 
@@ -79,7 +81,36 @@ def shared_or(module: str, file: str, name: str, copy: Any) -> Any:
     return copy if found is None else found
 
 
-def entries_of(holder: Any) -> Any:
-    if issubclass(type(holder), type | types.ModuleType):
-        return vars(holder)
-    return holder if type(holder) is dict else {}
+def paths_in(modules: dict[str, types.ModuleType]) -> dict[int, list[str]]:
+    """By id, the shortest to each class that these hold."""
+    found: list[tuple[Any, list[str]]] = [(x, [name]) for name, x in modules.items()]
+    seen = set(map(id, modules.values()))
+    for holder, path in found:  # which grows
+        for step, x in list(_entries_of(holder).items()):
+            if id(x) not in seen and step != "__builtins__" and _may_lead_on(x):
+                seen.add(id(x))
+                found.append((x, [*path, step]))
+    return {id(x): path for x, path in found if issubclass(type(x), type)}
+
+
+def _may_lead_on(value: Any) -> bool:
+    if issubclass(kind := type(value), dict | list | tuple | types.SimpleNamespace):
+        return True
+    is_definition = issubclass(kind, type | types.FunctionType)
+    return own_definitions.is_of_a_module(value if is_definition else kind)
+
+
+def _entries_of(holder: Any) -> Mapping[str, Any]:
+    """A place in a list counts only while that keeps its length."""
+    if issubclass(kind := type(holder), type):
+        return dict(vars(holder))
+    if issubclass(kind, dict):
+        pairs = ((k, x) for k, x in list(dict.items(holder)) if type(k) in (str, int, tuple))
+        return {k if type(k) is str else repr(k): x for k, x in pairs}
+    if kind is list or kind is tuple:
+        return {f"{at} of {len(holder)}": x for at, x in enumerate(holder)}
+    if kind is types.FunctionType:
+        cells = zip(holder.__code__.co_freevars, holder.__closure__ or (), strict=True)
+        return {name: x for name, cell in cells for x in gc.get_referents(cell)}
+    named = object.__getattribute__(holder, "__dict__") if kind.__dictoffset__ else {}
+    return {**named, "__class__": kind}

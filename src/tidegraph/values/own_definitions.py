@@ -50,6 +50,8 @@ class Running(Protocol):
 
     def file_of(self, module: str) -> str: ...
 
+    def load_tables(self, part: str) -> bool: ...
+
     def lend(self, obj: Any, is_input: bool) -> None: ...
 
     def class_with(self, tracker: str) -> type | None: ...
@@ -73,7 +75,9 @@ def imported(name: str) -> Any:
 
 
 def held(part: str, index: int, label: str = "class", is_input: bool = False) -> Any:
-    imported(name := part.partition("/")[0])
+    name = part.partition("/")[0]
+    if not (running and running.load_tables(part)):
+        imported(name)
     found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
     if found is None:
         raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
@@ -116,13 +120,13 @@ def place_of(obj: Any) -> Place | None:
         place = find(obj) if authors.are_analysts(obj.__globals__) else None
         return None if place and _carried(obj) else place
     if issubclass(kind, type):
-        return find(obj) if _is_of_a_module(obj) else None
+        return find(obj) if is_of_a_module(obj) else None
     if kind is functools.partial:
         is_function = type(obj.func) is types.FunctionType
         return find(obj) if is_function and module_of(obj.func) else None
     if callable(obj) and kind.__name__ not in compiled.KINDS and _decorates(obj):
         return find(obj)
-    is_unique = hashes_by_identity(obj) and _is_of_a_module(kind)
+    is_unique = hashes_by_identity(obj) and is_of_a_module(kind)
     return find(obj, for_its_identity=True) if is_unique else None
 
 
@@ -131,7 +135,7 @@ def hashes_by_identity(obj: Any) -> bool:
     return kind.__hash__ is object.__hash__
 
 
-def _is_of_a_module(kind: type) -> bool:
+def is_of_a_module(kind: type) -> bool:
     return type(name := kind.__module__) is str and has_module(name)
 
 
@@ -139,7 +143,7 @@ def is_marker(obj: Any) -> bool:
     """Whether it has nothing but its identity, and its class could give it nothing more."""
     if (kind := type(obj)) is object or not hashes_by_identity(obj):
         return False
-    if not all(map(_is_of_a_module, kind.__mro__[:-1])) or issubclass(kind, type):
+    if not all(map(is_of_a_module, kind.__mro__[:-1])) or issubclass(kind, type):
         return False
     names = {name for base in kind.__mro__[:-1] for name in vars(base)}
     is_idle = names.isdisjoint(_ACTIVE) and all(x[:2] == "__" for x in names)

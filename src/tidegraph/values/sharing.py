@@ -42,13 +42,23 @@ class Memory:
         self._end = max(span.end for span in spans)
         self._used = sum(span.array.nbytes for span in spans)
         self._whole = next((span.array for span in spans if self._is_filled_by(span)), None)
+        self._spans, self._owner = spans, None
+        self._apart = Apart(self._whole)
+
+    def keep_owner(self) -> None:
+        """Have the array that owns this memory be the ``base`` of the others, if it is here."""
+        for span in filter(self._is_filled_by, self._spans):
+            if span.array.base is None and arrays.is_writeable(span.array):
+                self._owner, self._apart = span.array, Apart(span.array)
 
     def __reduce__(self) -> Any:
         if self._whole is None:
             return blank, (self._end - self._start, self._used)
-        return _flat, (Apart(self._whole),)
+        return _flat, (self._apart,)
 
     def reduce_view(self, array: Any) -> Any:
+        if array is self._owner:
+            return sys.modules["numpy"].asarray, (self._apart,)
         own = Apart(array) if self._whole is None else None
         place = array.shape, array.dtype, self, address(array) - self._start, array.strides
         return _view, (place, own, arrays.is_writeable(array))

@@ -9,6 +9,7 @@ that has waited for an earlier graph to write what it reads, and one that was gi
 ``fire_and_forget``, of whose refusal nobody would hear.
 """
 
+import array
 import contextlib
 import functools
 import itertools
@@ -19,6 +20,7 @@ import secrets
 import threading
 import time
 import weakref
+import zlib
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
@@ -195,8 +197,10 @@ class Dispatcher:
             unsent = [Unsent(key, call, terms, self._silences) for key, call in calls]
             keys = [item.key for item in unsent]
             futures = list(map(Future, keys))
-        for item in unsent:
+        for item, number in zip(unsent, module_images.submission_numbers(), strict=False):
             item.key.call.inputs = tuple(map(str.__str__, item.frozen.inputs))
+            if number:
+                item.frozen = item.frozen._replace(submission=number)
         if not isinstance(names, str) and len(names) != len(drawn):
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
@@ -548,7 +552,7 @@ class Dispatcher:
             plan,
             terms.options,
             kind,
-            terms.environment,
+            replace(terms.environment, submissions=_submissions(items, by_task, compiled.tasks)),
             terms.refusable,
             patient,
             self._note_silence,
@@ -559,6 +563,15 @@ class Dispatcher:
         self._busy.append(batch)
 
 
+def _submissions(items: list[Unsent], by_task: dict[int, Call], tasks: int) -> bytes:
+    """As an ``Environment`` has them."""
+    if len({item.frozen.submission for item in items}) == 1:
+        return b""
+    numbers = {item.key.call: item.frozen.submission for item in items}
+    in_order = (numbers[by_task[x]] if x in by_task else 0 for x in range(tasks))
+    return zlib.compress(array.array("Q", in_order), 1)
+
+
 def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persisted], list[Call]]:
     """The calls' tasks, the imports that they read, and the calls that are left in."""
     tasks: dict[Hashable, tuple[Any, ...]] = {}
@@ -566,7 +579,7 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
     heads: dict[bytes, Callable[..., Any]] = {}
     calls = []
     for item in items:
-        call, (function, keywords, arguments, inputs) = item.key.call, item.frozen
+        call, (function, keywords, arguments, inputs, _) = item.key.call, item.frozen
         small: list[bytes | None] = []
         imported, read = [], []
         for key in inputs if item.is_awaited else ():

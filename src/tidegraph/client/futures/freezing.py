@@ -26,6 +26,7 @@ class Frozen(NamedTuple):
     keywords: bytes
     arguments: bytes
     inputs: tuple[Key, ...]
+    submission: int = 0  # see ``module_images.submission_numbers``
 
 
 def freeze(

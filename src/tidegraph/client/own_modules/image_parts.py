@@ -8,6 +8,7 @@ import abc
 import array
 import collections
 import contextlib
+import ctypes
 import enum
 import functools
 import gc
@@ -18,12 +19,12 @@ import pickle
 import sys
 import threading
 import types
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from typing import Any, Final, NamedTuple, NoReturn
 
 from xxhash import xxh3_128_digest
 
-from tidegraph.client.own_modules import set_orders
+from tidegraph.client.own_modules import clearing, set_orders
 from tidegraph.client.own_modules.outlines import Outline
 from tidegraph.values import classes, own_definitions, randomness, sets, sharing, streams, unsent
 from tidegraph.values.codec import ATOMS
@@ -42,6 +43,8 @@ _STANDARD: Final = dict, list, collections.deque, types.SimpleNamespace
 _HANDLES: Final = "tidegraph.client.", "tidegraph.integrations.dask.persisted"
 _MARK: Final = "tidegraph: never seen"
 _MOST_SEARCHED: Final = 1000  # items of a container, for a number
+_MANY: Final = 200  # items, which are quicker to compare as bytes
+_WORD: Final = ctypes.sizeof(ctypes.c_void_p)
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
 Step = tuple[Any, ...]
@@ -92,15 +95,22 @@ class Part:
         self.has_handles = any(str(type(x).__module__).startswith(_HANDLES) for x in opaque)
         holders = [*self._sized, *pickler.plain]
         holders += (x for x in opaque if issubclass(type(x), _STANDARD))
-        self._holders = [x for x in holders if type(x) is not dict]
+        holders = list({id(x): x for x in holders}.values())
         self._dicts = [x for x in holders if issubclass(type(x), dict)]
+        self._seen = tuple(x for x in holders if type(x) is not dict or _shows_its_values(x))
+        self._unseen = [x for x in self._dicts if not (type(x) is dict and _shows_its_values(x))]
+        self._exact = [x for x in self._dicts if type(x) is dict]
+        self._others = [x for x in self._dicts if type(x) is not dict]
+        self._sized = [x for x in holders if id(type(x)) in _CONTAINERS]
         self._cells = [x for x in pickler.plain if type(x) is types.CellType]
         self._half_filled = list(filter(_has_empty_slots, pickler.plain))
         attributes = {id(vars(x)) for x in pickler.plain if type(x) is types.FunctionType}
         empty = (x for x in self._dicts if not dict.__len__(x) and id(x) not in attributes)
-        self._empty = list(map(_with_table, empty))
-        self._empty += (_with_room(x) for x in self._sized if type(x) is list and not x)
-        self._room = _rooms(self._empty)
+        self._empty_dicts = list(map(_with_table, empty))
+        self._empty_lists = [_with_room(x) for x in self._sized if type(x) is list and not x]
+        self._room = self._room_now()
+        sets_held = (x for x in self._sized if type(x) is set and not x)
+        self._clears = clearing.Watch([*sets_held, *opaque, *pickler.plain])
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._contents = self._contents_now()
         watched = {*map(id, pickler.plain), *self.references}.difference(map(id, opaque))
@@ -179,16 +189,22 @@ class Part:
         )
 
     def _was_cleared(self) -> bool:
-        return any(map(operator.lt, _rooms(self._empty), self._room))
+        return self._clears.was_cleared or (
+            (now := self._room_now()) != self._room and any(map(operator.lt, now, self._room))
+        )
+
+    def _room_now(self) -> list[int]:
+        return [*map(dict.__sizeof__, self._empty_dicts), *map(list.__sizeof__, self._empty_lists)]
 
     def _contents_now(self) -> tuple[list[object], list[Any]]:
         """The collector omits a dictionary's text keys, and the values of an object's own."""
-        contents = gc.get_referents(*self._holders)
-        contents += itertools.chain.from_iterable(map(dict.keys, self._dicts))
-        contents += itertools.chain.from_iterable(map(dict.values, self._dicts))
+        contents = gc.get_referents(*self._seen)
+        contents += itertools.chain.from_iterable(self._exact)
+        contents += itertools.chain.from_iterable(map(dict.keys, self._others))
+        contents += itertools.chain.from_iterable(map(dict.values, self._unseen))
         sizes: list[object] = [self._is_abstract and abc.get_cache_token()]
         sizes += map(len, self._sized)
-        sizes += map(dict.__len__, self._dicts)
+        sizes += map(dict.__len__, self._others)
         sizes += map(len, map(gc.get_referents, self._cells))
         sizes += ((x.__name__, x.__qualname__) for x in self.classes)
         sizes += ([name for _, name, _ in state_of(x)[1]] for x in self._half_filled)
@@ -209,8 +225,9 @@ def _slots_in(kind: type) -> int:
     return sum(type(x) is types.MemberDescriptorType for each in bases for x in each.values())
 
 
-def _rooms(containers: list[Any]) -> list[int]:
-    return [(list if type(x) is list else dict).__sizeof__(x) for x in containers]
+def _shows_its_values(table: dict[Any, Any]) -> bool:
+    """To the collector. Those of an object's own may be within that object."""
+    return 0 < len(table) <= len(gc.get_referents(table))
 
 
 def _with_table(empty: dict[Any, Any]) -> Any:
@@ -241,8 +258,17 @@ class _Failing:
         raise LookupError
 
 
-def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
-    return len(first) == len(second) and all(map(operator.is_, first, second))
+def are_same(first: list[Any], second: list[Any]) -> bool:
+    """By identity. No other thread may have these lists."""
+    if len(first) != len(second) or len(first) < _MANY:
+        return len(first) == len(second) and all(map(operator.is_, first, second))
+    return _addresses(first) == _addresses(second)
+
+
+def _addresses(items: list[Any]) -> bytes:
+    """A list has a pointer to them, after its header and its length."""
+    start = ctypes.c_void_p.from_address(id(items) + object.__basicsize__ + _WORD).value
+    return ctypes.string_at(start or 0, _WORD * len(items))
 
 
 def _has_identity(obj: Any) -> bool:
@@ -295,6 +321,8 @@ def _checked(step: Step, setting: Setting) -> Step:
 def _with_shared_memory(steps: list[Step], setting: Setting) -> tuple[ImagePickler, list[Any]]:
     pickler, pieces = _dump(steps, setting)
     if shared := sharing.find_shared(pickler, functools.partial(_outside_pandas, steps, setting)):
+        for memory in {x for x in shared.values() if type(x) is sharing.Memory}:
+            memory.keep_owner()
         return _dump(steps, setting, lambda x: setattr(x, "shared", shared))
     return pickler, pieces
 

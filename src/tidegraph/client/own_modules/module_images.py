@@ -1,8 +1,8 @@
 """Take an image of the analyst's own modules as they are now: see ``values.imaging.images``.
 
-Each module has three parts: its numbers and short texts, its definitions, and its other values. All
-modules' first parts come first, and so on, since unpickling a value may run any of their code.
-A part is pickled again only once it has changed.
+Each module has four parts: its numbers and short texts, its small tables of those, its definitions,
+and its other values. All modules' first parts come first, and so on, since unpickling a value may
+run any of their code. A part is pickled again only once it has changed.
 """
 
 import functools
@@ -14,7 +14,7 @@ import sys
 import threading
 import types
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple, ParamSpec, TypeVar
 
@@ -31,6 +31,7 @@ from tidegraph.client.own_modules import (
     set_ups,
 )
 from tidegraph.client.own_modules.image_parts import Part, Setting, Step, are_same
+from tidegraph.graph.collector import collector_paused
 from tidegraph.usercode import image_plan, imports
 from tidegraph.usercode.environment import Environment, Image
 from tidegraph.usercode.image_plan import SHARED_PART, Piece, Plan
@@ -43,12 +44,13 @@ from tidegraph.values import (
     nans,
     own_class_ids,
     own_definitions,
+    own_records,
     roll_calls,
     scripts,
     streams,
     unsent,
 )
-from tidegraph.values.imaging import image_attributes, image_logs, image_numba
+from tidegraph.values.imaging import image_addresses, image_attributes, image_logs, image_numba
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging.image_loading import Reference
 from tidegraph.values.own_definitions import Place
@@ -57,11 +59,14 @@ from tidegraph.values.subclass_lists import Imported, in_script
 _OF_IMPORTS: Final = frozenset(
     {"__builtins__", "__spec__", "__loader__", "__path__", "__warningregistry__"}
 )
-_ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
-_ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
+_ATOMS, _TABLES, _DEFINITIONS, _VALUES = _PHASES = range(4)
+_ORDERS: Final = 4  # a fifth part, that few modules have: see ``set_orders``
 _BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
 _MOST_BLOBS: Final = 4000
+_MOST_IN_A_TABLE: Final = 1000
 _MOST_SEARCHED: Final = 1 << 16  # bytes of an object, for a random generator
+
+_submissions: Final = itertools.count(1)
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -73,6 +78,25 @@ def _phase_of(value: Any) -> int:
     if issubclass(kind, types.FunctionType | type) or kind is definitions.CACHED:
         return _DEFINITIONS
     return _ATOMS if issubclass(kind, types.ModuleType) or _is_number(value) else _VALUES
+
+
+def _is_small_table(value: Any) -> bool:
+    """A script's function that has one from a module needs nothing else of that module."""
+    found = [value]
+    for x in found:  # which grows
+        if (kind := type(x)) is dict or kind is list or (kind is tuple and x is not value):
+            if len(found) + len(x) > _MOST_IN_A_TABLE:
+                return False
+            found += (*x, *x.values()) if kind is dict else x
+        elif x is value or not _is_only_data(x):
+            return False
+    return True
+
+
+def _is_only_data(value: Any) -> bool:
+    if type(value) is int:
+        return not image_addresses.may_be_one(value)
+    return _phase_of(value) == _ATOMS and not issubclass(type(value), types.ModuleType)
 
 
 def _is_number(value: Any) -> bool:
@@ -98,6 +122,7 @@ class _Module:
         self.globals: dict[str, Any] = {}
         self.children: list[str] = []
         self._seen: list[Any] = []
+        self._phases: dict[str, int] = {}  # of the globals
 
     def has_changed(self) -> bool:
         """Whether a global has been bound or deleted since this was last asked."""
@@ -120,8 +145,15 @@ class _Module:
             return False
         return not any(x == name or x.startswith(f"{name}.") for x in self.imported)
 
+    def sort(self) -> None:
+        """Again whenever one of its tables has changed, since that may now hold anything."""
+        self._phases = {
+            key: _TABLES if _is_small_table(x) and str(key)[:2] != "__" else _phase_of(x)
+            for key, x in self.globals.items()
+        }
+
     def steps(self, phase: int) -> list[Step]:
-        held = [(key, x) for key, x in self.globals.items() if _phase_of(x) == phase]
+        held = [(key, x) for key, x in self.globals.items() if self._phases[key] == phase]
         steps: list[Step] = [(loading.bind, self.named, *pair) for pair in held]
         if phase == _VALUES and type(self.module) is not types.ModuleType:
             steps.append((setattr, self.module, "__class__", type(self.module)))
@@ -163,6 +195,7 @@ class _Images:
         self._known: dict[int, Reference] = {}  # what the parts share, by id
         self._unfit: set[str] = set()  # parts that calls must not refer to
         self._renewals = 0
+        self._records: own_records.Records | None = None
 
     def take(self) -> _Taken:
         with self._lock:
@@ -178,16 +211,20 @@ class _Images:
             is_named = any(x in imports.plugins() or _is_named_in(x, settings) for x in tops)
             if not self._own:
                 self._modules, self._parts, self._holders, self._image = {}, {}, {}, None
-                self._places, self._sets, self._known = {}, None, {}
+                self._places, self._sets, self._known, self._records = {}, None, {}, None
             elif not (needs_code or is_named):
                 return Image(b"", " ".join(self._own))
             elif not self._is_capturing:  # or else an object's own pickling has used the cluster
                 self._is_capturing = True
                 try:
-                    self._bring_up_to_date()
+                    with collector_paused():
+                        self._bring_up_to_date()
                 finally:
                     self._is_capturing = False
             return self._image
+
+    def has_captured(self) -> bool:
+        return bool(self._parts)
 
     def _find_modules(self) -> None:
         modules = list(sys.modules.values())
@@ -220,6 +257,10 @@ class _Images:
         )
         if before.keys() - self._modules.keys():  # whose objects no longer go by value
             self._parts = {}
+        if not self._parts or any(phase == _TABLES for _, phase in stale):
+            rebound = set(self._modules)  # since modules may share a table
+        for name in rebound:
+            self._modules[name].sort()
         self._pickle(rebound, stale | {(SHARED_PART, _VALUES)} if logs != self._logs else stale)
         self._image = self._packed()
 
@@ -260,7 +301,7 @@ class _Images:
                 )
                 self._parts[name, phase] = part
                 known.update(part.exports)
-        self._holders, self._known = {}, known
+        self._holders, self._known, self._records = {}, known, None
         for part in reversed(self._parts.values()):
             self._holders |= dict.fromkeys(part.memo, part)
         kinds = [x for part in self._parts.values() for x in part.classes]
@@ -328,7 +369,8 @@ class _Images:
             for kind, target, index in part.references.values():
                 if kind == loading.SHARED:
                     wanted[target].add(index)
-                    needs[name][target.partition("/")[0]] = None
+                    if not target.endswith(f"/{_TABLES}"):
+                        needs[name][target.partition("/")[0]] = None
                 elif kind != loading.ATOM:
                     needs[name][target.decode()] = None
         inner = set[str]().union(*(part.inner_names for part in self._parts.values()))
@@ -336,7 +378,9 @@ class _Images:
         shared = image_plan.Module("", None, 0, [], [], list(needs[SHARED_PART]), [], "", False)
         pieces, blobs = _laid_out(self._parts)
         parts = [
-            image_plan.Part(part.name, key[0], pieces[key], sorted(wanted[part.name]))
+            image_plan.Part(
+                part.name, key[0], pieces[key], sorted(wanted[part.name]), key[1] == _TABLES
+            )
             for key, part in self._parts.items()
         ]
         every, inline = modules | {SHARED_PART: shared}, blobs.pop(b"", b"")
@@ -344,8 +388,8 @@ class _Images:
         refused = _needing({name for name, x in modules.items() if x.refusal}, modules)
         self._unfit = {
             part.name
-            for (name, _), part in self._parts.items()
-            if part.has_handles or name in refused or name == SHARED_PART
+            for (name, phase), part in self._parts.items()
+            if part.has_handles or (name in refused and phase != _TABLES) or name == SHARED_PART
         }
         head = pickle.dumps(plan, 5)
         set_up = [k for k, x in self._modules.items() if callable(x.globals.get(loading.SET_UP))]
@@ -355,23 +399,27 @@ class _Images:
         return Image(xxh3_128_digest(head), *about, head, tuple(blobs.items()), drawn)
 
     def _unnamed(self) -> dict[str, tuple[str, int]]:
+        paths = functools.cache(lambda: own_class_ids.paths_in(self._own))
+
+        def path_to(kind: type) -> list[str]:
+            place = self._places.get(id(kind))
+            return place.split(":", 1) if place else paths().get(id(kind), [])
+
         return {
-            classes.tracker_of_own(x, self._path_to): (part.name, part.memo[id(x)][0])
+            classes.tracker_of_own(x, path_to): (part.name, part.memo[id(x)][0])
             for part in self._parts.values()
             for x in part.classes
             if id(x) in part.memo and not cloudpickle._should_pickle_by_reference(x)
         }
 
-    def _path_to(self, kind: type) -> list[str]:
-        if id(kind) in self._places:
-            return self._places[id(kind)].split(":", 1)
-        home = self._modules.get(str(kind.__module__))
-        for name, holder in home.globals.items() if home else ():
-            if not issubclass(type(holder), types.ModuleType):
-                for key, x in list(own_class_ids.entries_of(holder).items()):
-                    if x is kind and type(key) is str:
-                        return [kind.__module__, name, key]
-        return []
+    def records(self) -> own_records.Records:
+        """As of the last capture, if there has been one."""
+        with self._lock:
+            if self._records is None:
+                parts = self._parts.values()
+                held = (((part.name, at), x) for part in parts for at, x in part.memo.values())
+                self._records = own_records.Records(held)
+            return self._records
 
     def _imports_of(self, module: _Module) -> dict[str, None]:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
@@ -486,6 +534,7 @@ own_definitions.is_own = imports.is_imaged
 _taken: Final = ContextVar[list[_Taken] | None]("taken", default=None)  # one at most
 may_change: Final = ContextVar("may_change", default=False)
 """Whether the analyst's code runs in the course of this submission, as a generator of rows does."""
+_has_lent: Final = ContextVar("has_lent", default=False)
 
 
 def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
@@ -494,15 +543,26 @@ def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
     @functools.wraps(submit)
     def submitting(*arguments: _P.args, **keywords: _P.kwargs) -> _R:
         taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
-        changing = may_change.set(False)
+        changing, lending = may_change.set(False), _has_lent.set(False)
         try:
             return submit(*arguments, **keywords)
         finally:
+            _has_lent.reset(lending)
             may_change.reset(changing)
             own_definitions.place_in_image.reset(place)
             _taken.reset(taken)
 
     return submitting
+
+
+def submission_numbers() -> Iterator[int]:
+    """For each call so far. Only those with one number may see each other's changes to a table.
+
+    The script may have reset it between the others, which leaves no trace in the image.
+    """
+    if not _has_lent.get():
+        return itertools.repeat(0)
+    return _submissions if may_change.get() else itertools.repeat(next(_submissions))
 
 
 def _take() -> _Taken:
@@ -523,6 +583,8 @@ def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None
         return None  # a call's pickle tells whether the script has seeded it again
     if may_change.get() and not callable(obj) and _images.capture() is not taken.image:
         return None  # so that each row has it as it is now
+    if not (for_its_identity or issubclass(type(obj), type)):
+        _has_lent.set(True)
     return Place(part, index, taken.label(obj), for_its_identity)
 
 
@@ -533,7 +595,13 @@ def _in_client(name: str, index: int, label: str) -> Any:
     return found.get((name, index), next(iter(found.values())) if len(found) == 1 else None)
 
 
-own_definitions.in_client = _in_client
+def _records() -> own_records.Records:
+    if _taken.get() is not None or not _images.has_captured():
+        _take()
+    return _images.records()
+
+
+own_definitions.in_client, own_records.of_script = _in_client, _records
 
 
 def capture(needs_code: bool = True, settings: bytes = b"") -> Image | None:

@@ -16,7 +16,7 @@ from tidegraph.errors import GraphError
 from tidegraph.runtime.executor.own_modules import module_generators, near_modules, shipped
 from tidegraph.usercode.environment import VALUES_BLOB
 from tidegraph.usercode.image_plan import SHARED_PART, Module, Part, Piece, Plan
-from tidegraph.values import randomness, streams
+from tidegraph.values import own_records, randomness, streams
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging import image_logs, image_tables
 
@@ -41,6 +41,8 @@ class ImageCopy:
         self._broken: dict[int, tuple[Any, str]] = {}  # as in ``loading``
         self._filling: set[str] = set()  # modules, or those that have been filled
         self._memos: dict[str, dict[int, Any]] = {}  # by part
+        self.tables = {x.name: x for x in self.plan.parts if x.is_tables}
+        self._records: tuple[int, own_records.Records] | None = None  # of so many modules
         self._atoms: dict[tuple[str, bytes], Any] = {}
 
     def needed_by(self, names: Iterable[str]) -> list[str]:
@@ -81,9 +83,23 @@ class ImageCopy:
         """Nothing unless that part has been loaded."""
         return self._memos.get(part, {}).get(index)
 
+    def load_tables(self, part: str) -> None:
+        with self._lock:
+            if part not in self._memos:
+                self._load_part(self.tables[part], self._pull)
+                self._begun.add(part)
+
+    def records(self) -> own_records.Records:
+        if self._records is None or self._records[0] != len(self.loaded):
+            memos = self._memos.copy()
+            held = (((name, at), x) for name, memo in memos.items() for at, x in memo.items())
+            self._records = len(self.loaded), own_records.Records(held)
+        return self._records[1]
+
     def _fill(self, wanted: list[str]) -> list[ModuleType]:
         names = {x for x in wanted if x not in self.loaded}
-        fresh = names - {x.module for x in self.plan.parts if x.name in self._begun}
+        begun = (x for x in self.plan.parts if x.name in self._begun and not x.is_tables)
+        fresh = names - {x.module for x in begun}
         self._filling |= names
         bundles = functools.cache(self._pull)
         for part in self.plan.parts:
@@ -120,6 +136,8 @@ class ImageCopy:
     def _resolve(self, reference: loading.Reference) -> Any:
         kind, target, detail = reference
         if kind == loading.SHARED:
+            if target in self.tables:
+                self.load_tables(target)
             if target not in self._memos:
                 raise GraphError(f"{target.partition('/')[0]} is needed while it is being loaded")
             return self._memos[target][detail]

@@ -6,13 +6,15 @@ An own module that only tasks import is run as usual, and is kept or dropped wit
 
 import collections
 import contextlib
+import functools
 import sys
 import threading
 import weakref
+import zlib
 from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec
 from types import FunctionType, ModuleType
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor.own_modules import module_generators, near_modules, old_modules
@@ -26,6 +28,7 @@ from tidegraph.values import (
     codec,
     lent_orders,
     own_definitions,
+    own_records,
     roll_calls,
     scripts,
     subclass_lists,
@@ -40,6 +43,13 @@ _UNPICKLERS: Final = frozenset({"tidegraph", "cloudpickle", "pickle", "pkgutil",
 _Loans = dict[object, tuple[AsLoaded, ImageCopy]]  # of an image's objects, or a function's globals
 
 
+class _Turn(NamedTuple):
+    graph: int
+    task: int
+    run: int
+    submission: int = 0  # among the graph's futures
+
+
 class _Kept:
     """What one image has in this process."""
 
@@ -51,14 +61,22 @@ class _Kept:
         self.orders: lent_orders.Places = {}
         self.as_loaded: dict[str, AsLoaded] = {}  # by module
         self.shared: _Loans = {}  # with the script's functions, or used by unnamed ones
-        self.graphs: set[int] = set()  # that have run since it has had any of those
+        self.last = _Turn(0, 0, 0)  # whose changes those may have
+
+    def is_stale_for(self, turn: _Turn) -> bool:
+        """The script may have reset its own since an earlier submission, which leaves no trace."""
+        last, self.last = self.last, turn
+        is_rerun = turn.task == last.task and turn.run != last.run
+        is_other = is_rerun or (turn.graph, turn.submission) != (last.graph, last.submission)
+        return is_other and any(x.has_changed() for x, _ in self.shared.values())
 
 
 class Images:
-    def __init__(self, pull: Pull) -> None:
-        self._pull = pull
+    def __init__(self, pull: Pull, next_run: Callable[[], tuple[int, int, int]]) -> None:
+        """``next_run`` gives its graph, its task and its assignment."""
+        self._pull, self._next_run = pull, next_run
         self._key: object = None
-        self._graph = 0
+        self._submissions: Sequence[int] = ()  # by task
         self.current: _Kept | None = None  # settings may hold its objects
         self._kept = weakref.WeakValueDictionary[object, _Kept]()  # an open graph holds its own
         self._recent = collections.deque[_Kept](maxlen=_KEPT)
@@ -72,9 +90,10 @@ class Images:
         self._searched: set[str] = set()  # modules, for those
         self._count = 0  # of all modules then
         self._lock = threading.Lock()
-        self.lent: _Loans = {}  # to the last task, as its inputs
+        self._inputs: _Loans = {}  # of the last task
+        self.lent: set[str] = set()  # any reasons to call ``drop_if_changed`` before the next
         roll_calls.in_image, scripts.vet_module = self._held, self._vet
-        own_definitions.running = self
+        own_definitions.running, own_records.of_image = self, self._records
 
     def switch(self, environment: Environment, modules: object, graph: int) -> None:
         """Call this after switching ``modules``, whose finder must come behind this one.
@@ -87,11 +106,9 @@ class Images:
             image = Image(b"old", " ".join(self._states), is_per_graph=True)
         if sys.meta_path[0] is not self:
             sys.meta_path[:] = [self, *(x for x in sys.meta_path if x is not self)]
-        key = image and (image.digest, image.names, modules, image.is_per_graph and graph)
-        if (kept := self._kept.get(key)) and kept.shared and graph not in kept.graphs:
-            kept.graphs.add(graph)
-            _spoil_if_changed(kept.shared)  # the script may have put back what its own still has
-        self._graph = graph
+        self._submissions = environment.submissions and _by_task(environment.submissions)
+        (self.lent.add if self._submissions else self.lent.discard)("submissions")
+        key = image and self._key_of(image, modules, graph)
         if (kept := self.current) and kept.copy and kept.copy.is_spoilt:
             self.leave()
         if key == self._key:
@@ -102,6 +119,7 @@ class Images:
         kept = self._kept.get(key)
         if kept is None or (kept.copy and kept.copy.is_spoilt):
             kept = self._kept[key] = _Kept(image)
+            kept.last = self._turn()
         if kept in self._recent:
             self._recent.remove(kept)
         if image.digest:
@@ -115,6 +133,27 @@ class Images:
             kept.orders,
         )
         self._entered = 0
+
+    def _key_of(self, image: Image, modules: object, graph: int) -> object:
+        """A copy whose tables one graph has changed is left to that graph, which may return."""
+        common = image.digest, image.names, modules
+        is_own = image.is_per_graph or (*common, graph) in self._kept
+        if (kept := self._kept.get(key := (*common, graph if is_own else None))) is None:
+            return key
+        last = kept.last
+        if kept.is_stale_for(self._turn()) and kept.copy:
+            if last.graph == graph:
+                kept.copy.is_spoilt = True
+                return key
+            self.leave()
+            kept.last, self._kept[(*common, last.graph)] = last, self._kept.pop(key)
+            if kept in self._recent:
+                self._recent.remove(kept)
+        return key
+
+    def _turn(self) -> _Turn:
+        graph, task, run = self._next_run()
+        return _Turn(graph, task, run, self._submissions[task] if self._submissions else 0)
 
     def forget_set_ups(self) -> None:
         self._set_up = None
@@ -256,9 +295,21 @@ class Images:
         as_loaded = self.current and self.current.as_loaded.get(module)
         return as_loaded.changed(names) if as_loaded else {}
 
+    def load_tables(self, part: str) -> bool:
+        """Gives whether it is such a part."""
+        if is_tables := self._plan() is not None and part in self._copy().tables:
+            self._copy().load_tables(part)
+        return is_tables
+
+    def _records(self, module: str) -> own_records.Records:
+        copy = self._copy()
+        if module not in copy.loaded and module in copy.plan.modules and not copy.refusal(module):
+            own_definitions.imported(module)
+        return copy.records()
+
     def lend(self, obj: Any, is_input: bool) -> None:
         assert self.current is not None
-        loans = self.lent if is_input else self.current.shared
+        loans = self._inputs if is_input else self.current.shared
         key: object = id(obj)
         named, names = {"": obj}, tuple[str, ...]([""])
         if type(obj) is FunctionType:
@@ -266,14 +317,20 @@ class Images:
             key = id(named), names
         if key not in loans:
             loans[key] = AsLoaded(named, names, only=True), self._copy()
-        if not is_input:
-            self.current.graphs.add(self._graph)
+        if is_input:
+            self.lent.add("inputs")
 
     def drop_if_changed(self) -> bool:
-        """Whether a task has changed an input that it was lent. No other must see that."""
-        has_changed = _spoil_if_changed(self.lent)
-        self.lent.clear()
-        return has_changed
+        """Whether a task has changed something that it was lent, and the next must not see."""
+        changed = [copy for as_lent, copy in self._inputs.values() if as_lent.has_changed()]
+        self._inputs.clear()
+        self.lent.discard("inputs")
+        kept = self.current
+        if kept and kept.copy and kept.last.graph == self._next_run()[0]:  # or see ``switch``
+            changed += [kept.copy] * kept.is_stale_for(self._turn())
+        for copy in changed:
+            copy.is_spoilt = True
+        return bool(changed)
 
     def _plan(self) -> Plan | None:
         is_sent = self.current and self.current.image.digest and not self._states
@@ -295,11 +352,9 @@ class Images:
         return self.current and self.current.copy and self.current.copy.held(part, index)
 
 
-def _spoil_if_changed(loans: _Loans) -> bool:
-    changed = [copy for as_lent, copy in loans.values() if as_lent.has_changed()]
-    for copy in changed:
-        copy.is_spoilt = True
-    return bool(changed)
+@functools.lru_cache(maxsize=8)
+def _by_task(submissions: bytes) -> Sequence[int]:
+    return memoryview(zlib.decompress(submissions)).cast("Q")
 
 
 def _note_loaded(kept: _Kept, copy: ImageCopy) -> None:

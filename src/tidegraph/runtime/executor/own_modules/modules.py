@@ -288,6 +288,7 @@ class ModuleSwitcher:
             image=None,
             disks=(),
             shipped_from=(),
+            submissions=b"",
         )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
