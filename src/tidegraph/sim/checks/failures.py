@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from msgspec.structs import replace
+
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.sim.checks.history import History
@@ -39,6 +41,17 @@ def check_lack_of_room(scheduler: JudgedScheduler, job: Job) -> None:
     check(any(_is_justified(scheduler, job, x) for x in wants), "there is room for", job.plan)
     job.lacks_room, witness = True, scheduler.witness
     witness.respites[witness.user(witness.histories[job.graph])] += 1
+
+
+def check_salvage(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
+    """A failed graph is closed only for its importers, and keeps the failure that it had."""
+    check(scheduler.witness.histories[job.graph].importers, "nobody needs", job.plan)
+    if job.is_suspended:
+        told = replace(job.suspensions[-1], suspension=0)
+        check(failure == told, "a salvaged graph has another failure:", failure)
+    else:
+        check_failure(scheduler, job, failure)
+        job.suspensions.append(replace(failure, suspension=len(job.suspensions) + 1))
 
 
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:

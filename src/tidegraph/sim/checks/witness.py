@@ -612,6 +612,9 @@ class Witness:
         )
         check(not awaited, "a graph goes on before its client has rejoined:", plan)
         check(not history.job.is_suspended, "a failed graph goes on unasked:", plan)
+        if history.job.given_up:
+            is_old = all(map(history.assignments.get, assign.tasks))
+            check(is_old, "a salvaged graph starts what it never had:", assign)
         check(not history.secure, "a job runs again, though its results are on disk:", plan)
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)

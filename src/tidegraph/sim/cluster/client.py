@@ -225,7 +225,8 @@ class Client(ClientNode):
             rejoined = self.scheduler.core.settings.durable and job.retired and job.removed
             check(gone or rejoined, "a graph was disowned while it lives:", job.plan)
         else:
-            check(failure == job.failure, "a client was told of the wrong failure:", failure)
+            is_its_own = failure in (job.failure, job.given_up)
+            check(is_its_own, "a client was told of the wrong failure:", failure)
         self._conclude(job, f"failed: {failure.ending.name.lower()}")
         if failure.ending == jobs.Ending.SOURCE_LOST:  # which its user reads at once
             for read in self._imports(job.plan):

@@ -17,6 +17,7 @@ from tidegraph.sim.checks.failures import (
     check_drops,
     check_failure,
     check_lack_of_room,
+    check_salvage,
     check_suspension,
     many_lack_a_mount,
 )
@@ -302,6 +303,11 @@ class Scheduler(JudgedScheduler):
                     job.unseen_by_many[task] = many_lack_a_mount(self)
             if g.setback.lacks_room and not job.lacks_room:
                 check_lack_of_room(self, job)
+            if g.setback.given_up and not job.given_up:
+                check_salvage(self, job, g.setback.given_up)
+                job.given_up, job.is_suspended, job.closed = g.setback.given_up, False, True
+                job.dropped.update((x, own) for x, own in g.lending.dropped.items() if own)
+                self.witness.irrevocable = "a salvage"
             for task in job.dropped.keys() - g.lending.dropped.keys():
                 del job.dropped[task]
                 job.reinstated.add(task)

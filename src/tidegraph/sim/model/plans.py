@@ -164,6 +164,7 @@ class Job:
         self.lacks_room = False  # the scheduler is suspending it for that
         self.suspensions: list[GraphFailed] = []
         self.is_suspended = False
+        self.given_up: GraphFailed | None = None  # with which it was salvaged
         self.has_failed = False  # for good, though it may stay until its runs have finished
         self.justified: GraphFailed | None = None  # the failure that was found to have a cause
         self.leaving = False  # this step has removed it, which is judged after the step's orders

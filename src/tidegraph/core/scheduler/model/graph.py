@@ -175,6 +175,7 @@ class Setback:
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions
     expires: float = 0.0
+    given_up: GraphFailed | None = None  # its last failure, once it has been salvaged
 
     def summary(self) -> GraphFailed:
         first, *others = self.failures.values()

@@ -174,6 +174,13 @@ def review_holds(s: Cluster, g: Graph) -> None:
         end_holds(s, g)
 
 
+def retire(s: Cluster, g: Graph) -> None:
+    s.changed[g.id] = s.stirred[g.id] = g
+    if not g.lending.retired:
+        g.lending.retired = True
+        release_unclaimed(s, g, g.outputs)
+
+
 def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
     """Of these tasks, release the finished outputs that are retired and that nobody will read."""
     if not g.running or g.failure is not None:

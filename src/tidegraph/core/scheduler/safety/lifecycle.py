@@ -290,8 +290,8 @@ def _announce_again(s: Cluster, g: Graph) -> None:
     for failure in filter(None, g.lending.dropped.values()):
         if not (g.submit.separate and g.repairs.was_replaced(failure.task)):
             s.tell_client(g.client, CallFailed(g.id, failure))
-    if g.setback.report is not None:
-        s.tell_client(g.client, g.setback.report)
+    if failure := g.setback.report or g.setback.given_up:
+        s.tell_client(g.client, failure)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
     g.announce = True
     s.changed[g.id] = g
@@ -313,19 +313,12 @@ def close(s: Cluster, g: Graph) -> None:
     elif not g.closed and g.failure is None:
         pruning.begin(s, g)
     g.closed = True
-    _retire(s, g)
+    imports.retire(s, g)
 
 
 def on_retire(s: Cluster, g: Graph, _: Retire) -> None:
     require(g.submit.persist, "retiring a graph that is not persisted")
-    _retire(s, g)
-
-
-def _retire(s: Cluster, g: Graph) -> None:
-    s.changed[g.id] = s.stirred[g.id] = g
-    if not g.lending.retired:
-        g.lending.retired = True
-        imports.release_unclaimed(s, g, g.outputs)
+    imports.retire(s, g)
 
 
 def on_attach(s: Cluster, client: Client, attach: Attach) -> None:

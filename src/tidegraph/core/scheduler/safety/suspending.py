@@ -4,7 +4,8 @@
     suspended --``Retry``--> running
     suspended --it expires, is closed, is in the way, or fails in another way--> removed
 
-One that is closed stays for as long as it has importers, which may read what it has finished.
+One that is closed stays while its importers are at work, since they may read what it has finished.
+One that kept data rests on is not removed: see ``salvaging``.
 
 To its client a *suspended* graph has failed, once its runs have ended as ``stopping`` says. To
 everything else here it is only halted: lost values are noticed, drains move them, and a restart
@@ -33,7 +34,7 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
-from tidegraph.core.scheduler.safety import imports, keeping, repair, stopping
+from tidegraph.core.scheduler.safety import imports, keeping, repair, salvaging, stopping
 from tidegraph.core.scheduler.safety.moves import TO_PARKED
 from tidegraph.protocol.control import Manner
 from tidegraph.protocol.jobs import MOST_FAILURES, Ending, GraphFailed, Marks, Retry
@@ -74,7 +75,9 @@ def settle(s: Cluster, g: Graph) -> None:
             stopping.halt(s, g)
             if setback.lacks_room:
                 free_room(s, g)
-    if setback.report is not None and g.failure is None:
+    if salvaging.is_possible(g) and salvaging.is_awaited(g):
+        salvaging.salvage(s, g)
+    if g.setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
             fail_readers(s, importer, g, partial(_is_unfinished, g), Ending.SOURCE_LOST)
 
@@ -129,6 +132,8 @@ def _is_unfinished(g: Graph, output: int) -> bool:
 
 def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     setback = g.setback
+    if setback.given_up:  # its client may have missed that in a restart
+        s.tell_client(g.client, setback.given_up)
     if setback.report is None or retry.suspension != setback.count or g.closed:
         return
     s.counters["graphs retried"] += 1
@@ -170,7 +175,10 @@ def suspended(s: Cluster) -> list[Graph]:
 def give_up(s: Cluster, g: Graph) -> None:
     """It ends with the failure that its client has been told of."""
     assert g.setback.is_suspended
-    s.fail(g, Ending.CANCELLED)
+    if salvaging.is_possible(g) and salvaging.is_relied_on(g):
+        salvaging.salvage(s, g)
+    else:
+        s.fail(g, Ending.CANCELLED)
 
 
 def make_way_for(s: Cluster, g: Graph) -> None:
