@@ -3,6 +3,7 @@
 A job is ``ID.sh``, with its command's arguments in ``ID.words`` and its process in ``ID.pid``.
 """
 
+import itertools
 import os
 import signal
 import subprocess
@@ -42,7 +43,8 @@ def main(folder, command, *words):
     if {"nowhere", "--partition=nowhere"} & set(words):
         sys.exit(f"{command}: unknown queue nowhere")
     if command == "srun":
-        os.execv(words[1], words[1:])
+        program = [*itertools.dropwhile(lambda x: x.startswith("--"), words)]
+        os.execv(program[0], program)
     if command == "sbatch" and "--test-only" not in words:
         print(start(folder, words, next(x[9:] for x in words if x.startswith("--output="))))
     if command == "qsub":

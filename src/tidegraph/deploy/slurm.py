@@ -78,7 +78,9 @@ class SlurmJob(BatchJob):
 
     def body(self, worker: str, seconds: int) -> list[str]:
         # Notice of preemption goes to a job's steps and not to its script, hence srun.
-        step = shlex.join([*self.command("srun"), self._cpus()])
+        # A step takes from its job whatever it does not say itself.
+        shape = "--nodes=1", "--ntasks=1", self._cpus(), "--export=ALL"
+        step = shlex.join([*self.command("srun"), *shape])
         start = f'exec {step} {worker} --label="{self.label("$SLURM_JOB_ID")}"'
         return [self.setup, start] if self.setup else [start]
 
