@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from importlib.machinery import ModuleSpec
-from types import CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
 Hook = Callable[..., Any]
@@ -60,6 +60,18 @@ def _is_static(member: object) -> bool:
     """Whether it is called without the object. A plain function in its place would be given it."""
     is_unbound = callable(member) and not hasattr(type(member), "__get__")
     return is_unbound or type(member) is staticmethod
+
+
+def _leave_at_home(function: Any, owner: object) -> object:
+    """A compiled function cannot be diverted, so whoever holds it must be able to pickle it still.
+
+    Gives the module that is to keep it for that, if it has one besides the owner.
+    """
+    home = function.__self__ if type(function) is BuiltinFunctionType else None
+    if type(home) is not ModuleType or home is owner:
+        return None
+    function.__module__ = home.__name__
+    return home
 
 
 def copy_of(function: Any) -> Any:
@@ -214,8 +226,9 @@ class Hooks:
             wrapper = self._wrap(original, hook, target)
         # Whoever has said ``from library import function`` has the original.
         is_sought = self._everywhere and not holder
+        home = _leave_at_home(original, owner) if self._diverts else None
         for place in [owner, *list(sys.modules.values() if is_sought else ())]:
-            if _namespace(place).get(attribute) is original:
+            if _namespace(place).get(attribute) is original and place is not home:
                 setattr(place, attribute, wrapper)
 
     def _wrap(self, original: Any, hook: Hook, target: str) -> Any:

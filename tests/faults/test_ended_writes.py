@@ -383,6 +383,7 @@ READERS = {
     "read_schema": lambda path, _: "w" in pq.read_schema(path).names,
     "ParquetDataset": lambda path, _: "w" in pq.ParquetDataset(path).schema.names,
     "memmap": lambda path, _: b"new_column" in np.memmap(path, mode="r").tobytes(),
+    "fromfile": lambda path, _: b"new_column" in np.fromfile(path, "u1").tobytes(),
     "threads": lambda _, frame: frame.v.sum().compute(scheduler="threads") == 15,
 }
 

@@ -643,7 +643,7 @@ _hooks: Final = Hooks(
             **dict.fromkeys(("read_sql", "read_sql_table", "read_sql_query"), _reading_table),
         },
         "numpy": {
-            **dict.fromkeys(("load", "loadtxt", "genfromtxt", "fromregex"), _reading),
+            **dict.fromkeys(("load", "loadtxt", "genfromtxt", "fromregex", "fromfile"), _reading),
             "memmap.__new__": _reading_into,
         },
         "pyarrow.parquet": {

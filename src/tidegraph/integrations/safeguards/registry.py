@@ -328,7 +328,7 @@ PUBLIC: Final = (
     *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
     *_each("pandas.read_", "excel feather pickle xml"),
-    *_each("numpy.", "load loadtxt genfromtxt fromregex memmap.__new__"),
+    *_each("numpy.", "load loadtxt genfromtxt fromregex fromfile memmap.__new__"),
     *_each("pyarrow.", "read_table read_metadata read_schema ParquetFile.__init__ dataset"),
     *_each("pyarrow.", "read_csv open_csv ParquetDataset.__init__"),
     *_each("", "h5py.File.__init__ tables.open_file rasterio.open sqlalchemy.create_engine"),
