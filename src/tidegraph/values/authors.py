@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from types import FunctionType
 from typing import Any, Final
 
-_INSTALLED: Final = tuple(
+INSTALLED: Final = tuple(
     f"{folder}/"
     for folder in (
         sysconfig.get_path("stdlib"),
@@ -24,7 +24,7 @@ SCRIPT: Final = "__main__", "__mp_main__"
 
 def short_path(file: str) -> str:
     """A library's file, from the folder in which it is installed."""
-    return min(map(file.removeprefix, _INSTALLED), key=len)
+    return min(map(file.removeprefix, INSTALLED), key=len)
 
 
 def script_globals() -> dict[str, Any]:
@@ -41,11 +41,11 @@ def script_globals() -> dict[str, Any]:
 
 def is_analysts(kind: type) -> bool:
     file = getattr(sys.modules.get(kind.__module__), "__file__", None)
-    return kind.__module__ in SCRIPT or not str(file).startswith(_INSTALLED)
+    return kind.__module__ in SCRIPT or not str(file).startswith(INSTALLED)
 
 
 def are_analysts(named: Mapping[str, Any]) -> bool:
     """Whether these are the globals of a script, or of a module that is not installed."""
     module = str(named.get("__name__")).partition(".")[0]
-    is_installed = str(named.get("__file__")).startswith(_INSTALLED)
+    is_installed = str(named.get("__file__")).startswith(INSTALLED)
     return module in SCRIPT or not (is_installed or module in sys.stdlib_module_names)

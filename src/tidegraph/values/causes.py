@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.values import authors, earlier_forms
+from tidegraph.values import authors, earlier_forms, library_paths
 
 _MOST_BYTES: Final = 1 << 20
 _IMMUTABLE_TYPE: Final = 1 << 8
@@ -126,13 +126,30 @@ def reduce_traceback(first: types.TracebackType) -> Any:
     if _is_whole():
         from tblib import pickling_support
 
-        return pickling_support.pickle_traceback(first)
+        reduced = pickling_support.pickle_traceback(first)
+        if not _is_failure.get():
+            _move_frames(reduced[1][0], reduced[1][2])
+        return reduced
     entries = [
         (authors.short_path(frame.f_code.co_filename), frame.f_code.co_name, line or 0)
         for frame, line in traceback.walk_tb(first)
         if not str(frame.f_globals.get("__name__")).startswith("tidegraph.")
     ]
     return _traceback, (json.dumps(entries),)
+
+
+def _move_frames(first: Any, rest: Any) -> None:
+    """These are tblib's. A pickle shows whether a module and its code have one path or two."""
+    frames, paths = [first], dict[tuple[str, bool], str]()
+    while rest is not None:
+        frames.append(rest.tb_frame)
+        rest = rest.tb_next
+    for frame in frames:
+        if (moved := library_paths.as_formerly(file := frame.f_code.co_filename)) != file:
+            frame.f_code.co_filename = paths.setdefault((file, False), moved)
+            if frame.f_globals.get("__file__") == file:
+                is_apart = not earlier_forms.is_undone("and it was compiled as it was imported")
+                frame.f_globals["__file__"] = paths.setdefault((file, is_apart), "".join(moved))
 
 
 def _traceback(entries: str) -> types.TracebackType | None:

@@ -44,6 +44,7 @@ from tidegraph.values import (
     definitions,
     frames,
     generic_models,
+    library_paths,
     lossy_pickles,
     makers,
     moved,
@@ -193,7 +194,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is types.TracebackType:
             return causes.reduce_traceback(obj)
         if type(obj) is types.CodeType:
-            return with_own_names(*self.dispatch_table[types.CodeType](obj))
+            reduced = with_own_names(*self.dispatch_table[types.CodeType](obj))
+            return reduced if self.names_sentinels else library_paths.in_code(obj, *reduced)
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:
                 return reduced
@@ -211,6 +213,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is not NotImplemented and type(obj) is types.FunctionType:
             if not self.names_sentinels:
                 name_globals_apart(reduced[2][1])
+                library_paths.in_globals(reduced[1][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
             shared = own_definitions.shared_with(obj) if self.refers else {}
             if shared.keys() - self.referred.keys():

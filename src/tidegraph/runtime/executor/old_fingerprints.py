@@ -6,10 +6,10 @@ they were, so its fingerprint may be of a twin in which equal strings are one ob
 """
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Final
 
-from tidegraph.values import arrays, encode, fingerprint
+from tidegraph.values import arrays, encode, fingerprint, library_paths
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.earlier_forms import any_matches, is_undone
 from tidegraph.values.origins import OriginOf
@@ -17,11 +17,17 @@ from tidegraph.values.origins import OriginOf
 _CONTAINERS: Final = (dict, list, tuple)
 
 
-def as_stored(result: Any, mark: int, stored: Callable[[], int], origin_of: OriginOf) -> int:
-    """``mark`` is the result's own. The scheduler sets the lowest bit of the ``stored`` one."""
+def as_stored(
+    result: Any, mark: int, stored: Callable[[], int], origin_of: OriginOf, searched: Sequence[str]
+) -> int:
+    """``mark`` is the result's own. The scheduler sets the lowest bit of the ``stored`` one.
+
+    Those folders are the search path of the graph's client.
+    """
     is_flat = type(result) in ATOMS or arrays.is_plain(result) or arrays.flatten_number(result)
     if is_flat or (wanted := stored()) in (0, 1, mark | 1):
         return mark
+    library_paths.former_folders = searched
 
     def matches() -> bool:
         try:
