@@ -136,6 +136,11 @@ def test_dask_jobqueues_options_and_its_file_make_the_script(jobs):
     assert (jobs / "101.sh").read_text().count("walltime=01:57:00") == 2
 
 
+def test_a_slurm_step_takes_no_shape_or_variables_from_its_job():
+    job = SlurmJob(extra_directives=["--export=NONE", "--ntasks=2"], setup="module load cdo")
+    assert {"--export=ALL", "--ntasks=1", "--nodes=1"} <= {*job.body("worker", 60)[-1].split()}
+
+
 def test_a_pbs_job_drains_itself_before_its_walltime():
     job = PBSJob(walltime="1:40", setup="SECONDS=39")  # 40 s, less the grace and the margin
     worker = "sh -c 'trap \"echo drained; exit\" TERM; while sleep 0.1; do :; done'"

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import inspect
 import os
+import pickle
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -19,7 +21,6 @@ import xarray as xr
 import zarr
 from xarray.backends import ZarrStore
 
-from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, Front
 from tests.support.waiting import eventually
 from tidegraph import TaskError
@@ -242,10 +243,7 @@ def added_to(place, options, dies):
     ), z
 
 
-@pytest.mark.parametrize(
-    "where",
-    ["disk", pytest.param("s3", marks=open_bug("V570: a bucket has no fence to note a read in"))],
-)
+@pytest.mark.parametrize("where", ["disk", "s3"])
 def test_a_store_is_not_repeated_from_its_own_output(bucket, client, tmp_path, where):
     place, options = (str(tmp_path), {}) if where == "disk" else (bucket.url, bucket.options)
     write, z = added_to(f"{place}/calm", options, dies=False)
@@ -256,7 +254,16 @@ def test_a_store_is_not_repeated_from_its_own_output(bucket, client, tmp_path, w
         write.compute(**{"side_effects": False} if where == "s3" else {})
     except TaskError as error:
         assert "would apply it twice" in str(error)
-    expect(z[:].tolist() == [1, 1], f"it holds {z[:]}")
+    assert z[:].tolist() == [1, 1]
+
+
+def test_nor_by_a_retry_of_its_job(client, tmp_path):
+    write, z = added_to(str(tmp_path / "a"), {}, dies=True)
+    job = client.submit(write)
+    for _ in range(2):
+        with pytest.raises(TaskError, match="would apply it twice"):
+            job.retry().result(PATIENCE)
+    assert z[:].tolist() == [1, 1]
 
 
 # Turns.
@@ -401,3 +408,10 @@ def test_these_readers_wait_for_the_scripts_write(client, tmp_path, reader):
     threading.Timer(0.5, (tmp_path / "go").touch).start()
     assert READERS[reader](folder / "part.0.parquet", earlier)
     job.result(PATIENCE)
+
+
+def test_a_compiled_reader_that_was_held_before_can_still_be_sent(client):
+    held = inspect.unwrap(np.fromfile)
+    assert held is not np.fromfile and pickle.loads(pickle.dumps(held)) is held
+    for reader in (held, np.fromfile):
+        assert client.submit(reader, __file__, "u1", 3).result(PATIENCE).tobytes() == b'"""'

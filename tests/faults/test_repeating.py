@@ -25,13 +25,36 @@ from tests.faults.rig import PATIENCE
 from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
 from tests.support.waiting import eventually
 from tidegraph import TaskError, TidegraphError, keep_files, wait
+from tidegraph.core.files import FilesCore
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay
-from tidegraph.protocol.begun import BegunFile, ChangeLog, FileNewsHeard, Place, Stage, Start
+from tidegraph.protocol.begun import (
+    BegunFile,
+    Change,
+    ChangeLog,
+    Changes,
+    Event,
+    FileNews,
+    FileNewsHeard,
+    FileSettings,
+    How,
+    Place,
+    Presence,
+    Run,
+    Sight,
+    Stage,
+    Standing,
+    Start,
+    Told,
+)
 from tidegraph.runtime.executor.files import half_files
 from tidegraph.runtime.executor.files.file_watch import Use
 from tidegraph.runtime.executor.files.left_files import LeftFiles, UnfinishedFile
+from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.recording import unrecorded
+from tidegraph.runtime.executor.files.system_calls import Kind
+from tidegraph.runtime.executor.recorder.plans import Call
+from tidegraph.runtime.executor.recorder.run_log import RunLog
 
 crash, not_undone = half_writers.crash, half_writers.not_undone
 cluster, client, pause = test_undoing.cluster, test_undoing.client, test_undoing.pause
@@ -114,6 +137,24 @@ def test_so_is_one_that_hdf5_tries_to_open_first(client, tmp_path, crash):
         file["old"] = np.ones(1 << 20)
     client.submit(half_writers.by_netcdf4, path, crash).result(PATIENCE)
     assert half_writers.values(half_writers.by_netcdf4, path) == [1, 1]
+
+
+@pytest.mark.slow
+def test_but_not_one_that_its_task_reads_or_else_does_without(client, tmp_path, crash):
+    def count():
+        try:
+            with h5py.File(path) as file:
+                before = int(file["runs"][()])
+        except (OSError, RuntimeError):
+            before = 0
+        with h5py.File(path, "w") as file:
+            file["runs"], file["rest"] = before + 1, np.ones(1 << 20)
+        crash()
+
+    h5py = __import__("h5py")
+    with h5py.File(path := tmp_path / "large", "w") as file:
+        file["runs"], file["rest"] = 5, np.ones(1 << 20)
+    assert is_named(path, client.submit(count).exception(PATIENCE))
 
 
 def test_the_same_part_under_another_uuid_takes_its_place(client, tmp_path, crash):
@@ -239,7 +280,46 @@ def test_a_file_that_a_frozen_run_may_yet_update_is_not_updated_unsaid(rig, diar
     assert all(is_named(path, x) for x in errors) if fault == "freeze" else errors == (None, None)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_nor_is_one_that_it_may_yet_add_to(rig, diary, fault):
+    def note():
+        with path.open("a") as file:
+            diary.wait("gate") if len(diary.runs()) == 0 else diary.note()
+            file.write("row ")
+
+    (path := rig.folder / "rows").write_text("old ")
+    rig.start(1, 4)
+    future = rig.client.submit(note)
+    eventually(diary.runs, PATIENCE)
+    getattr(first := rig.workers[0], fault)()
+    rig.add_worker()
+    error = future.exception(PATIENCE)
+    first.thaw()
+    assert is_named(path, error) if fault == "freeze" else path.read_text() == "old row "
+
+
+def test_every_file_that_an_unheeded_error_may_have_closed_is_marked():
+    core, run = FilesCore(FileSettings(1.0, 0)), Run(1, 0, 1)
+    sight, news = Sight(1, 1, 1, 1), FileNews(run, Event.RAISED)
+    changes = [Change(n + 1, How.MAKE, b"/out/%d" % n, after=sight) for n in range(600)]
+    made = FileNews(run, Event.CHANGES, about=Changes(1, changes, is_first=True))
+    known = Standing(run, is_current=True), Presence(1, True, True)
+    core.step(0.0, [*known, Told(1, "ada", made), Told(1, "ada", news)])
+    assert len(core.begun.entries()) == 600
+
+
 # A run that had finished.
+
+
+def test_its_files_are_synced_before_its_result_is_taken(tmp_path, monkeypatch):
+    synced, log = [], RunLog(Payments(), bytes(tmp_path / "cache"))
+    monkeypatch.setattr(os, "fsync", lambda x: synced.append(Path(f"/proc/self/fd/{x}").resolve()))
+    (tmp_path / "cache").mkdir()
+    for path in (tmp_path / "a", tmp_path / "b", tmp_path / "cache/c"):
+        plan = log.plan(Call(Kind.OPEN, bytes(path), flags=os.O_CREAT | os.O_TRUNC | os.O_WRONLY))
+        path.write_text("1"), plan.done(True)
+    assert not log.sync_all() and synced == [tmp_path / "b", tmp_path / "a", tmp_path]
 
 
 def sealed(rig):

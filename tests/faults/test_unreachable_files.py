@@ -275,32 +275,56 @@ def test_nor_if_the_worker_has_a_networks_folder_of_that_name(rig, monkeypatch, 
             run(rig.client, look)
 
 
-@open_bug("T311: nothing follows a file that a task leaves on its own machine's disk")
-def test_nor_is_what_an_earlier_task_left_on_its_machine(rig):
-    (local := rig.folder / "local").mkdir()
-    (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
-    elsewhere = f"mount --bind {kernel} /proc/sys/kernel/random/boot_id"
-    rig.start()
-    rig.add_worker("--resources=A=1", within=mounting(f"-t tmpfs none {local} && {elsewhere}"))
-    rig.add_worker("--resources=B=1")
-    with dask.annotate(resources={"A": 1}):
-        written = dask.delayed(lambda: (local / "part").write_text("1"))()
-    with dask.annotate(resources={"B": 1}):
-        found = dask.delayed(lambda _: os.listdir(local))(written)
-    with contextlib.suppress(TaskError):
-        expect(rig.client.submit(found).result(PATIENCE) == ["part"], "it found nothing")
-
-
 def with_a_networks(arguments):
     return *mounting(f"-t ramfs {arguments}"), sys.executable, "-P", "-c", AS_IF_REMOTE
 
 
-@open_bug("T313: mounts are compared by place and kind, and not by what they show")
 def test_nor_what_another_network_mount_of_that_place_has(rig):
     (data := rig.folder / "data").mkdir()
     rig.start()
     rig.add_worker(within=with_a_networks(f"new:/data {data} && touch {data}/a"))
-    other = rig.add_worker("--resources=B=1", within=with_a_networks(f"old:/data {data}"))
+    rig.launch_worker("--resources=B=1", within=with_a_networks(f"old:/data {data}"))
+    (why,) = eventually(lambda: rig.client.status().driver.lacking, PATIENCE)
+    assert "old:/data here and new:/data for others" in why
+    assert rig.client.gather(rig.client.map(lambda _: os.listdir(data), range(8))) == [["a"]] * 8
+    rig.add_worker(within=with_a_networks(f"new:/data {data} && touch {data}/a"))
+    assert rig.client.status().driver.lacking == [why]
+
+
+def renamed(*names):
+    """As if its ramfs were a network's, that it knew by the second name."""
+    renaming = f"f = mounts._parse_mounts; mounts._parse_mounts = lambda x: f(x.replace(*{names}))"
+    return sys.executable, "-P", "-c", AS_IF_REMOTE.replace("del sys", f"{renaming}\ndel sys")
+
+
+def test_but_one_server_may_have_two_names(rig):
+    (data := rig.folder / "data").mkdir()
+    rig.start()
+    first = rig.add_worker(within=with_a_networks(f"lab:/ {data} && touch {data}/a"))
+    beside = "nsenter", "-U", "-m", "--preserve-credentials", f"--target={first.pid}"
+    rig.add_worker("--resources=B=1", within=(*beside, *renamed(b"lab:/", b"lab-ib:/")))
+    assert rig.client.submit(os.listdir, data, resources={"B": 1}).result(PATIENCE) == ["a"]
+
+
+def test_and_the_script_says_which_is_meant(rig, monkeypatch):
+    (data := rig.folder / "data").mkdir()
+    view = views.own() | {"who": "another mnt:[1]", str(data): "~ramfs\tnew:/data"}
+    monkeypatch.setattr(views, "own", lambda: view)
+    rig.start()
+    rig.add_worker(within=with_a_networks(f"old:/data {data}"))
+    rig.launch_worker(within=with_a_networks(f"new:/data {data} && touch {data}/a"))
+    error = eventually(
+        lambda: rig.client.submit(os.listdir, data, pure=False).exception(), PATIENCE
+    )
+    assert f"lacks the mount {data}, which the client has" in str(error)
+
+
+@open_bug("T313: mounts with one source are taken for one")
+def test_nor_if_both_have_one_name(rig):
+    (data := rig.folder / "data").mkdir()
+    rig.start()
+    rig.add_worker(within=with_a_networks(f"none {data} && touch {data}/a"))
+    other = rig.add_worker("--resources=B=1", within=with_a_networks(f"none {data}"))
     with dask.annotate(resources={"B": 1}):
         job = rig.client.submit(dask.delayed(os.listdir)(data))
     eventually(lambda: job.done() or rig.view(other).state == "paused", PATIENCE)

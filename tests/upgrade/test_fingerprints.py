@@ -4,6 +4,7 @@ If a change to the encoding breaks this, keep the old way behind ``earlier_forms
 """
 
 import sys
+import traceback
 
 import pytest
 
@@ -34,3 +35,13 @@ def test_each_is_made_again(rig, case):
         except GraphLost:
             lost.append(name)
     assert set(lost) in (_WITH_PATHS, set()), ", ".join(lost)
+
+
+def test_the_hooks_on_open_have_the_lines_that_a_stored_error_has(client):
+    def lines():
+        try:
+            open("/no/such/file").close()
+        except OSError as error:
+            return {x.name: x.lineno for x in traceback.extract_tb(error.__traceback__)[1:]}
+
+    assert client.submit(lines).result() == {"__call__": 105, "_opens": 136, "wrapper": 101}

@@ -2,7 +2,10 @@
 
 import collections
 import copyreg
+import dataclasses
+import functools
 import json
+import os
 import pickle
 import traceback
 import types
@@ -10,8 +13,7 @@ import types
 import pytest
 from tblib import pickling_support
 
-from tests.bugs.marks import expect, open_bug
-from tidegraph.values import decode, encode
+from tidegraph.values import decode, encode, library_paths
 from tidegraph.values.earlier_forms import any_matches
 from tidegraph.values.failures import decode_failure, encode_failure
 
@@ -70,10 +72,35 @@ def test_a_failure_may_hold_a_traceback_with_nothing_registered(monkeypatch):
     assert type(decode_failure(encode_failure(error), "x").cause.origin) is types.TracebackType
 
 
-@open_bug("J581: a library's code that travels by value has the path of its file")
-def test_nor_does_a_class_that_a_library_has_made():
-    blob = encode(collections.namedtuple("Pair", "a b")(1, 2))
-    expect(collections.__file__.encode() not in blob, "it says where Python is")
+@pytest.mark.parametrize(
+    "value",
+    [
+        collections.namedtuple("Pair", "a b")(1, 2),
+        dataclasses.make_dataclass("Row", ["a"], frozen=True)(1),
+        functools.singledispatch(len),
+    ],
+)
+def test_nor_does_a_class_or_function_that_a_library_has_made(value):
+    assert os.path.dirname(os.__file__).encode() not in encode(value)
+
+
+def test_it_arrives_with_its_readers_paths():
+    ours = collections.namedtuple("Pair", "a b")._asdict
+    theirs = decode(blob := encode(ours))
+    assert theirs.__code__.co_filename == theirs.__globals__["__file__"] == collections.__file__
+    assert theirs.__globals__["__path__"] == collections.__path__ and encode(theirs) == blob
+
+
+@pytest.mark.parametrize("source", ["json.loads('{')", "raise KeyError(Pair._asdict)"])
+def test_an_earlier_releases_libraries_may_have_been_where_its_client_says(monkeypatch, source):
+    def has_moved():
+        return former.encode() in (blob := encode(error)) and here.encode() + b"/json" not in blob
+
+    monkeypatch.setitem(globals(), "Pair", collections.namedtuple("Pair", "a b"))
+    error, here = caught(source), os.path.dirname(os.__file__)
+    former = f"/former/{os.path.basename(here)}"
+    monkeypatch.setattr(library_paths, "former_folders", ["/elsewhere", former])
+    assert any_matches(has_moved) and not has_moved()
 
 
 def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():

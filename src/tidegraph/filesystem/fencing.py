@@ -33,15 +33,20 @@ class Fences(NamedTuple):
     lifts_early: bool = False  # some follower may change what was written
     unused: dict[str, str] = {}  # keeps the place of a field that stored graphs have
     appends: bool = False  # to Zarr arrays, which are none of its sources
-    repeats_stores: bool = False  # to Zarr arrays that it is not seen to read
+    repeated: tuple[str, ...] = ()  # the Zarr arrays that it stores to, and is not seen to read
 
+
+note_read: Callable[[int, int, str], None] = lambda *_: None  # noqa: E731
+"""Set by an executor. Is given digests of a part of one of those and of its values, and a name."""
+
+confirm_reads: Callable[[], None] = lambda: None  # noqa: E731
+"""Likewise. Raises if an earlier run of the running task has read other values."""
 
 _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
 _left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
-_met: Final[set[object]] = set()  # in this batch
 
 
 def switch(
@@ -53,7 +58,6 @@ def switch(
     """An executor is about to run tasks of the graph with these fences."""
     global _fences, _await_lease, _is_late, _running_task
     _left.clear()
-    _met.clear()
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -63,13 +67,6 @@ def current() -> Fences:
 
 def running_task() -> int:
     return _running_task()
-
-
-def is_first(event: object) -> bool:
-    """In this batch, which runs no task twice."""
-    is_new = event not in _met
-    _met.add(event)
-    return is_new
 
 
 def is_late() -> bool:

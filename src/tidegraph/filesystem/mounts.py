@@ -23,6 +23,7 @@ class Mount(NamedTuple):
     owner: int | None = None  # of a FUSE mount that admits no other account
     is_by_hand: bool = False  # of NFS 3. One that came on being entered names no mount daemon
     is_private: bool = False  # no other namespace can mount or unmount in it
+    source: str = ""  # as it was named to ``mount``
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -46,11 +47,11 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
         shown = [unescaped(x) for x in layers.split(b":") if re.match(rb"/(?!dev/)", x)]
         device_name, *places = map(unescaped, (device, root, point, exported))
         is_remote = bool(_REMOTE.search(line))
-        kind = unescaped(line.partition(b" - ")[2].partition(b" ")[0])
+        kind, source, *_ = map(unescaped, (*line.partition(b" - ")[2].split(b" "), b""))
         own = b",allow_other" not in line and re.search(rb",user_id=(\d+)", line)
         more = tuple(shown), is_remote, kind, int(own[1]) if own else None
         marks = b",mountaddr=" in line, not re.search(rb" (shared|master):\d+ ", line)
-        return Mount(device_name, places[0], places[1], places[2], *more, *marks)
+        return Mount(device_name, places[0], places[1], places[2], *more, *marks, source)
 
     return tuple(map(parsed, table.splitlines()))
 

@@ -3,6 +3,9 @@
 A *view* gives a process's storage by mount point, and under ``_WHO`` its kernel and namespace.
 Any machine may have a network's storage. A disk can be missed only under the same kernel, as by a
 container. Nobody can know which of these tasks use, so any such lack is refused.
+
+A network's storage also has its *source*. One server may have several names, so two sources at one
+place are only *rivals*, until their workers have compared them: see ``worker.rival_mounts``.
 """
 
 import functools
@@ -24,6 +27,7 @@ _WHO: Final = "who"
 _REMOTE: Final = "~"  # which its kind follows. Other storage is a kind, a device and a folder
 _AUTOMATIC: Final = "~autofs"
 _NESTED: Final = " nested"  # in another remote mount
+_SOURCE: Final = "\t"  # which that follows, and then those that are known to be other storage
 _UNUSED: Final = "-"  # it comes on demand, or is another account's, or is for spilling
 _MOST: Final = 256
 _NO_DATA: Final = re.compile(
@@ -48,7 +52,11 @@ def remote(view: View) -> View:
 
 
 def kernel_of(view: View) -> str:
-    return view.get(_WHO, "").partition(" ")[0]
+    return who(view).partition(" ")[0]
+
+
+def who(view: View) -> str:
+    return view.get(_WHO, "")
 
 
 def is_elsewhere(ours: View, theirs: View) -> bool:
@@ -95,7 +103,30 @@ def lacking(ours: View, others: Collection[View]) -> list[str]:
 
 def lacking_for_client(ours: View, theirs: View, is_empty: Callable[[str], bool]) -> list[str]:
     hidden = (x for x in _hidden(ours, theirs) if _is_memory(ours[x]) or is_empty(x))
-    return sorted({*_missed(ours, theirs), *hidden})
+    other = (x for x, own in remote(theirs).items() if source(own) in _unlike(ours.get(x, "")))
+    return sorted({*_missed(ours, theirs), *hidden, *other})
+
+
+def source(storage: str) -> str:
+    return [*storage.split(_SOURCE), ""][1]
+
+
+def rivals(ours: View, theirs: View) -> View:
+    """Their storage, where ours has another source."""
+    sources = ((x, source(ours.get(x, "")), source(own)) for x, own in remote(theirs).items())
+    return {x: theirs[x] for x, one, other in sources if one and other and one != other}
+
+
+def knowing(view: View, unlike: Collection[tuple[str, str]]) -> View:
+    """That its storage at each of those places is not that rival."""
+    known = dict(view)
+    for point, storage in sorted(x for x in unlike if x[0] in view):
+        known[point] += _SOURCE + source(storage)
+    return known
+
+
+def _unlike(storage: str) -> list[str]:
+    return storage.split(_SOURCE)[2:]
 
 
 def _missed(ours: View, theirs: View) -> list[str]:
@@ -104,7 +135,8 @@ def _missed(ours: View, theirs: View) -> list[str]:
         if instead in (_UNUSED, _AUTOMATIC):
             return False
         if instead.startswith(_REMOTE):  # of which theirs may be a part, unless it is nested
-            is_other = instead != storage or storage.endswith(_NESTED)
+            own_kind, kind = (x.partition(_SOURCE)[0] for x in (instead, storage))
+            is_other = own_kind != kind or kind.endswith(_NESTED)
             return storage.startswith(_REMOTE) and point != path and is_other
         if storage.startswith(_REMOTE):
             return True
@@ -167,7 +199,8 @@ def _described(mounts: tuple[Mount, ...], private: tuple[str, ...]) -> View:
         if is_crossed(x) or x.owner not in (None, os.geteuid()):
             return _UNUSED
         if x.is_remote and x.point != "/":
-            return _REMOTE + x.kind.replace("nfs4", "nfs") + _NESTED * x.point.startswith(shared)
+            kind = x.kind.replace("nfs4", "nfs") + _NESTED * x.point.startswith(shared)
+            return _REMOTE + kind + _SOURCE + ascii(x.source + x.root.rstrip("/"))[1:-1]
         return f"{x.kind} {x.device} {ascii(x.root)[1:-1]}"
 
     kept = (x for x in mounts if x.point.isprintable() and not _NO_DATA.match(x.point))

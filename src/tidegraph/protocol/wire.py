@@ -157,7 +157,7 @@ class Mounts(Record):
 class OthersMounts(Record):
     """A worker that lacks any of these takes no task. It precedes the first ``Assign``."""
 
-    views: list[dict[str, str]]
+    views: list[dict[str, str]]  # the first has the network's storage that most have at each place
 
 
 class WorkerVersions(Record):
@@ -288,6 +288,7 @@ class Look(Record):
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
     names: bytes = b""  # what its executor said
+    storage: str = ""  # that witnesses are to have mounted there: see ``worker.rival_mounts``
 
 
 class CacheWrites(Record):

@@ -68,7 +68,7 @@ class Claims:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
         self.has_unknown = self.lifts_early = self.appends = False  # as in ``Fences``
-        self.repeats_stores = False  # likewise
+        self.repeated: set[str] = set()  # likewise
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # by folder
         self.only_writes = False  # a search of its graph has found no read of its Zarr arrays
         self.is_sent = False  # or is about to be
@@ -227,7 +227,7 @@ class Claims:
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         followed = tuple(map(self.fence_for, self.followed[0])), self.followed[1]
         fences = Fences(self.by_folder, *kinds, *followed, self.caution, self.lifts_early)
-        return fences._replace(appends=self.appends, repeats_stores=self.repeats_stores)
+        return fences._replace(appends=self.appends, repeated=tuple(sorted(self.repeated)))
 
     def take(
         self,

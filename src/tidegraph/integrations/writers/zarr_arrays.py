@@ -25,7 +25,13 @@ from tidegraph.integrations.writers import zarr_reads
 from tidegraph.integrations.writers.file_writes import FileWrites
 from tidegraph.integrations.writers.remote import caches, uploads
 from tidegraph.integrations.writers.writers import STORE
-from tidegraph.integrations.writers.zarr import older_zarr, zarr_appends, zarr_cells, zarr_layouts
+from tidegraph.integrations.writers.zarr import (
+    older_zarr,
+    rereads,
+    zarr_appends,
+    zarr_cells,
+    zarr_layouts,
+)
 from tidegraph.integrations.writers.zarr.zarr_cells import Cell, Place
 from tidegraph.integrations.writers.zarr.zarr_identity import (
     Identities,
@@ -167,7 +173,8 @@ def plan_stores(
     targets = [store.arguments["out"] for own in direct.values() for store in own]
     handles = list({id(x): x for x in itertools.chain(targets, *held.values())}.values())
     duties.premises.append(functools.partial(zarr_layouts.are_current, handles))
-    claims.repeats_stores |= bool(arrays.keys() - read - in_turn)
+    repeated = (x for identity in arrays.keys() - read - in_turn for x in arrays[identity].handles)
+    claims.repeated.update(filter(None, map(rereads.name_of, repeated)))
     claims.appends |= zarr_appends.is_among(handles) and not read
     duties.on_attempt.append(functools.partial(zarr_appends.begin, handles))
     for handle in handles:

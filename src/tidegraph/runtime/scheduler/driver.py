@@ -200,6 +200,7 @@ class Driver:
             lambda n: self.members.clients.get(n),
             cluster.epoch,
             config.log,
+            lambda: self._context.mounts.is_spread,
         )
         self._context = Context(
             cluster,

@@ -210,7 +210,9 @@ class Incarnation:
         self._shared = SharedFolders(self._folders_changed)
         self._spill_dir = config.spill_dir
         self._executors.has_folders = lambda: self._shared.check() and self._compared.check()
-        self._compared = Comparison(self._spill_dir, self._mounts_changed, self._mounts_moved)
+        self._compared = Comparison(
+            self._spill_dir, self._mounts_changed, self._mounts_moved, self._blobs.looks
+        )
         self._executors.mounts = self._compared
         self._shared.declare(welcome.shared)
         self._compared.begin(welcome.compares_mounts)

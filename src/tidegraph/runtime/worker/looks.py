@@ -27,7 +27,7 @@ class Looks:
 
     def ask(self, look: Look, waiter: Waiter) -> None:
         self._asked[request := next(self._requests)] = waiter, set()
-        self._insist(Look(look.path, request), LOOK_SECONDS)
+        self._insist(Look(look.path, request, storage=look.storage), LOOK_SECONDS)
 
     def answered(self, look: Look) -> None:
         if look.request in self._asked:

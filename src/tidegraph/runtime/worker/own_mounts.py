@@ -13,11 +13,14 @@ from tidegraph.filesystem import views
 from tidegraph.filesystem.mounts import mount_table
 from tidegraph.filesystem.views import View
 from tidegraph.runtime.confinement.paths import folders_above
+from tidegraph.runtime.worker.looks import Looks
+from tidegraph.runtime.worker.rival_mounts import Rivals
 
 logger = logging.getLogger(__name__)
 
 TABLE: Final = "/proc/self/mountinfo"
 _WHY: Final = f"another worker has storage there. {views.ADVICE}"
+_WHY_NOT_IT: Final = "it is {} here and {} for others, and those may differ. " + views.ADVICE
 
 
 def describe(spill_dir: Path | None) -> View:
@@ -53,15 +56,22 @@ class Comparison:
         spill_dir: Path | None,
         changed: Callable[[bool], None],
         moved: Callable[[View], None] = lambda _: None,
+        looks: Looks | None = None,
     ) -> None:
         """Those are told whether it has gained a mount that it lacked, and of its former view."""
         self.gone: set[str] = set()  # mounts that it has had, and that were surely its own
-        self.view: View = {}  # empty unless the cluster compares them
         self.lacking: dict[str, str] = {}  # with why
         self.has_lost = False  # one of those, since its runs began
         self._spill_dir, self._changed, self._moved = spill_dir, changed, moved
+        self._view: View = {}
         self._others: list[View] = []
+        self._rivals = Rivals(looks or Looks(lambda _: None), lambda: self._conclude(is_own=False))
         self._changes, self._opened = select.poll(), contextlib.ExitStack()
+
+    @property
+    def view(self) -> View:
+        """Empty unless the cluster compares them."""
+        return views.knowing(self._view, self._rivals.unlike) if self._rivals.unlike else self._view
 
     def begin(self, is_wanted: bool) -> None:
         """For each scheduler."""
@@ -69,11 +79,12 @@ class Comparison:
         if is_wanted:
             self._changes = watch(self._opened, self.check)
             self._look()
-        elif self.view:
-            self.view = {}
+        elif self._view:
+            self._view = {}
             self.hear([])
 
     def close(self) -> None:
+        self._rivals.compare(set())
         self._opened.close()
         self._changes = select.poll()
 
@@ -100,18 +111,25 @@ class Comparison:
         return is_less and views.is_elsewhere(self.view, client)
 
     def _look(self) -> None:
-        old, self.view = self.view, self.now() or self.view
-        if old and views.likeness(old) != views.likeness(self.view):
-            left = views.used(old).keys() - self.view.keys()
+        old, self._view = self._view, self.now() or self._view
+        if old and views.likeness(old) != views.likeness(self._view):
+            if views.rivals(old, self._view):
+                self._rivals.compare(set())
+            left = views.used(old).keys() - self._view.keys()
             own = {x for x in left if x in views.remote(old) or _is_in_private(x)}
-            self.gone = self.gone.difference(self.view) | own
+            self.gone = self.gone.difference(self._view) | own
             self._moved(old)
             self._conclude(is_own=True)
 
     def _conclude(self, *, is_own: bool) -> None:
-        lacking = dict.fromkeys(views.lacking(self.view, self._others), _WHY)
+        lacking = dict.fromkeys(views.lacking(self._view, self._others), _WHY)
+        rivals = [views.rivals(self._view, theirs) for theirs in self._others]
+        self._rivals.compare({rival for own in rivals for rival in own.items()})
+        for point, usual in rivals[0].items() if rivals else ():
+            if (point, usual) not in self._rivals.alike:
+                lacking[point] = _WHY_NOT_IT.format(*map(views.source, (self._view[point], usual)))
         for point in (fresh := lacking.keys() - self.lacking.keys()):
-            logger.warning("Taking no task, for want of the mount %s: %s", point, _WHY)
+            logger.warning("Taking no task, for want of the mount %s: %s", point, lacking[point])
         if self.lacking and not lacking:
             logger.info("This worker lacks no other's mount, so it takes tasks")
         if is_own or lacking != self.lacking:

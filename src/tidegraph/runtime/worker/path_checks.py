@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tidegraph.protocol.wire import Look
 from tidegraph.runtime.executor.messages import Raised
+from tidegraph.runtime.worker import rival_mounts
 from tidegraph.runtime.worker.executors import NO_CLIENT, Executor, ExecutorPool
 from tidegraph.runtime.worker.looks import LOOK_SECONDS
 
@@ -23,11 +24,14 @@ class Lookout:
         self._worker, self._pool, self._send = worker, pool, send
         self._executor: Executor | None = None
         self._queue = deque[Look]()
+        self._signing: set[tuple[bytes, int]] = set()  # mount points, each with who has asked
         self._is_looking = False  # for the first of those
         self._timer: asyncio.TimerHandle | None = None
 
     def look(self, look: Look) -> None:
-        if not any((x.asker, x.request) == (look.asker, look.request) for x in self._queue):
+        if look.storage:
+            self._give_sign(look)
+        elif not any((x.asker, x.request) == (look.asker, look.request) for x in self._queue):
             self._queue.append(look)
             self._go_on()
 
@@ -47,6 +51,18 @@ class Lookout:
         self._end_in(0.0)
         self._answer(b"")
         self._go_on()
+
+    def _give_sign(self, look: Look) -> None:
+        """That path is one of our mount points."""
+
+        def done(sign: asyncio.Future[bytes]) -> None:
+            self._signing.remove(asked)
+            if names := sign.result():
+                self._send(replace(look, seen=True, names=names, witness=self._worker))
+
+        if (asked := (look.path, look.asker)) not in self._signing:
+            self._signing.add(asked)
+            rival_mounts.sign_of(look.path).add_done_callback(done)
 
     def _go_on(self) -> None:
         if self._pool.closed or (self._executor and self._executor.child.dying):

@@ -290,8 +290,8 @@ def _announce_again(s: Cluster, g: Graph) -> None:
     for failure in filter(None, g.lending.dropped.values()):
         if not (g.submit.separate and g.repairs.was_replaced(failure.task)):
             s.tell_client(g.client, CallFailed(g.id, failure))
-    if failure := g.setback.report or g.setback.given_up:
-        s.tell_client(g.client, failure)
+    if last := g.setback.report or g.setback.given_up:
+        s.tell_client(g.client, last)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
     g.announce = True
     s.changed[g.id] = g

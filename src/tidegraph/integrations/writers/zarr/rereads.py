@@ -1,55 +1,43 @@
-"""Fail a repeated task that would start from what its graph has since stored.
+"""Tell the executor what a task reads of an array that its graph may store to again.
 
-A store to Zarr may be repeated, unless the graph is seen to read the same array. A function that
-opens the array for itself is not seen, and would be applied twice. So each task notes in the
-graph's fence a digest of what it reads there, and a later run must read the same.
+See ``core.files.readings``.
 """
 
-import contextlib
 import functools
 import os
-from pathlib import Path
 from typing import Any
 
 import numpy as np
-import xxhash
+from xxhash import xxh3_64_intdigest
 
-from tidegraph.errors import GraphError
 from tidegraph.filesystem import fencing
 from tidegraph.integrations.writers.zarr import zarr_identity
 
 
-def fence_of(array: Any) -> str | None:
-    """The running graph's, if it may repeat a store to this array."""
-    if not (fences := fencing.current()).repeats_stores or fencing.is_late():
-        return None
-    if (folder := zarr_identity.local_folder(array)) is None:
-        return None
-    return _by_real_folder(tuple(fences.by_folder.items())).get(os.path.realpath(folder))
+def name_of(array: Any) -> str:
+    """For ``Fences.repeated``. It is blank for a store that no function can open by a name."""
+    if (folder := zarr_identity.local_folder(array)) is not None:
+        return folder
+    return zarr_identity.address(array) if zarr_identity.location(array.store) else ""
+
+
+def is_repeated(array: Any) -> bool:
+    if not (names := fencing.current().repeated) or fencing.is_late():
+        return False
+    return _real(name_of(array)) in _all_real(names)
+
+
+def note(array: Any, indexer: Any, values: Any) -> None:
+    name, values = _real(name_of(array)), np.asarray(values)
+    part = ascii([name, *((cell, selection) for cell, selection, *_ in indexer)]).encode()
+    content = repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
+    fencing.note_read(xxh3_64_intdigest(part), xxh3_64_intdigest(content), name)
 
 
 @functools.lru_cache(maxsize=16)
-def _by_real_folder(fences: tuple[tuple[str, str], ...]) -> dict[str, str]:
-    return {os.path.realpath(folder): fence for folder, fence in fences}
+def _all_real(names: tuple[str, ...]) -> set[str]:
+    return set(map(_real, names))
 
 
-def require_same(fence: str, array: Any, indexer: Any, values: Any) -> None:
-    """Only a run's first read of each part counts, since it may write there itself."""
-    parts = [(cell, selection) for cell, selection, *_ in indexer]
-    read = Path(fence, f"read-{fencing.running_task()}-{_digest(repr(parts).encode())}")
-    if not fencing.is_first(read):
-        return
-    values = np.asarray(values)
-    content = repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
-    if read.exists() and not read.with_suffix(f".{_digest(content)}").exists():
-        raise GraphError(
-            f"this task has to run again, but its graph has since stored to {array.store_path}, "
-            "which it reads. That would apply it twice, so save to another array"
-        )
-    with contextlib.suppress(FileNotFoundError):  # the fence has served, or the graph has ended
-        read.with_suffix(f".{_digest(content)}").touch()
-        read.touch()
-
-
-def _digest(data: bytes) -> str:
-    return xxhash.xxh3_128_hexdigest(data)
+def _real(name: str) -> str:
+    return os.path.realpath(name) if name.startswith("/") else name

@@ -46,14 +46,14 @@ def may_have_records(array: Any) -> bool:
 async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     """Every read of an array comes here, with the cells that it takes."""
     values = await _select(original, array, indexer, *args, **named)
-    if not is_exempt.get() and (fence := rereads.fence_of(array)):
-        rereads.require_same(fence, array, indexer, values)
+    if not is_exempt.get() and rereads.is_repeated(array):
+        rereads.note(array, indexer, values)
     return values
 
 
 def is_checked(array: Any) -> bool:
     """Whether a read of it must come here."""
-    return may_have_records(array) or rereads.fence_of(array) is not None
+    return may_have_records(array) or rereads.is_repeated(array)
 
 
 async def _select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:

@@ -10,6 +10,7 @@ import functools
 import os
 from typing import Any
 
+from tidegraph.filesystem import fencing
 from tidegraph.filesystem.fencing import await_lease, current, fence_over, is_late
 from tidegraph.integrations.writers.remote import uploads
 from tidegraph.integrations.writers.zarr import icechunk_files
@@ -62,6 +63,7 @@ def _fenced_sync(original: Any, store: Any, key: str, *args: Any, **named: Any) 
 
 def _fenced_path(store: Any, key: str) -> str | None:
     """A write that cannot be fenced does at least not begin on an expired lease."""
+    fencing.confirm_reads()
     await_lease()
     if store.read_only or (root := local_root(store)) is None:
         return None

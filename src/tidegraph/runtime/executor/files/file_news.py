@@ -12,12 +12,14 @@ from tidegraph.protocol.begun import (
     Event,
     FileNews,
     FileNewsHeard,
+    Readings,
     Run,
     Settlement,
+    Sought,
 )
 from tidegraph.runtime.executor.channel import Channel
 
-_About = Changes | Settlement | Aside | None
+_About = Changes | Settlement | Aside | Readings | Sought | None
 
 
 class Teller:

@@ -41,6 +41,7 @@ class Watch(Record):
     filling: Filling = Filling()
     veils: list[bytes] = []
     temporary: bytes = b""  # the folder for such files
+    stranded: tuple[bytes, ...] = ()  # see ``stranded_files.out_of_sight``
 
 
 class Fenced(Record):
@@ -134,6 +135,7 @@ class Account(Record):
     unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
     disputed: list[bytes] = []  # see ``rerouting``
     unrevealed: list[bytes] = []  # the disk refused to put the run's files in their places
+    listed: list[bytes] = []  # folders among the ``stranded``
 
 
 Request = (

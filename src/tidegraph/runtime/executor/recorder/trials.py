@@ -1,7 +1,7 @@
 """HDF5 opens a file for updating before it empties it, and netCDF first opens it for reading.
 
 Both go on if that fails. So a run that is refused just those opens, and then empties the file, has
-written it afresh and unread.
+written it afresh and unread. Where Python asks such a library to read, a hook opens the file first.
 """
 
 import contextlib

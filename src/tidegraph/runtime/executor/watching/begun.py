@@ -14,6 +14,7 @@ from typing import Any, Final
 import psutil
 from xxhash import xxh3_64_intdigest
 
+from tidegraph.filesystem import fencing
 from tidegraph.protocol.begun import BegunFile, Event, Filling, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime.executor.channel import Channel
@@ -23,6 +24,7 @@ from tidegraph.runtime.executor.files import (
     recording,
     remote_files,
     scratch_files,
+    stranded_files,
 )
 from tidegraph.runtime.executor.files.file_news import Teller
 from tidegraph.runtime.executor.files.file_watch import PASSIVE, Closing, Finish, Use
@@ -30,6 +32,7 @@ from tidegraph.runtime.executor.files.inheritance import Inheritance
 from tidegraph.runtime.executor.files.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.own_files import OwnFiles
+from tidegraph.runtime.executor.files.readings import OwnReadings
 from tidegraph.runtime.executor.files.recording import (
     Account,
     Discard,
@@ -79,12 +82,14 @@ class BegunFiles:
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
         self._filling = Filling()
+        self._stranded: tuple[bytes, ...] = ()
         self._told: object = None  # to the recorder: see ``_to_tell``
         self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
         self._account: Account = _NOTHING
         words[OUTLETS] = 1
+        fencing.note_read, fencing.confirm_reads = self._note_read, self._confirm_reads
         self._reset()
 
     @property
@@ -92,7 +97,8 @@ class BegunFiles:
         return self._own.has_written or self._account.has_log
 
     def minds_reads(self) -> object:
-        return self.left.watched and not self.left.is_concluding
+        is_minded = self.left.watched or self._inheritance.spoilt or self._minded_folders()
+        return is_minded and not self.left.is_concluding
 
     def start_batch(self, *, is_known: bool) -> None:
         """Until it has other code than Dask's and its libraries', no call of its is stopped."""
@@ -119,6 +125,7 @@ class BegunFiles:
                 heard = self._teller.ask(Event.ENTERS) if edition else None
                 self._watched = frozenset(map(os.fsdecode, heard.watched if heard else ()))
                 self._filling = heard.filling if heard else Filling()
+                self._stranded = stranded_files.out_of_sight(heard.stranded if heard else ())
                 self._calls = frozenset(heard.calls if heard else ())
                 self.left.watched, self._entered = self._watched, entered
             call = self._call() if self._calls else 0
@@ -133,6 +140,8 @@ class BegunFiles:
             if self.left.watched:
                 file_uses.mind_listings() if recording.is_on else file_uses.mind_looks()
                 store_uses.mind_readers(self._wrote_chunk)
+            if self._minded_folders():
+                file_uses.mind_looks()
 
     def ask_leave(self, *, has_writers: bool) -> None:
         """For a run that is about to start, if it could act without its recorder's knowing."""
@@ -153,6 +162,8 @@ class BegunFiles:
             with self._at_work():
                 if self.left.watched and use is not Use.ROOT:
                     self.left.use(path, use)
+                if use in PASSIVE and os.fsencode(path).startswith(self._minded_folders()):
+                    self._searches.note(os.fsencode(path), use)
                 finish = self._own.begin(path, use)
                 left, unseen = self.left, self.left.take_unseen(path)
         for file in unseen:  # without the lock, which the storage's own thread may need
@@ -180,6 +191,8 @@ class BegunFiles:
                 raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
+            self._searches.conclude(self._teller, account.listed)
+            self._readings.confirm()
             has_changed = account.has_log or bool(
                 self._inheritance.debts or self._inheritance.veils
             )
@@ -218,16 +231,21 @@ class BegunFiles:
                     self._end(Event.RAISED if has_raised else Event.RETURNED)
             self.is_in_batch = False
 
-    def _to_tell(self) -> tuple[frozenset[str], str, Filling]:
-        return self._watched, _cache(), Filling() if self._is_known else self._filling
+    def _minded_folders(self) -> tuple[bytes, ...]:
+        """Dask's own readers raise if they miss a file."""
+        return () if self._is_known else self._stranded
+
+    def _to_tell(self) -> tuple[frozenset[str], str, tuple[bytes, ...], Filling]:
+        filling = Filling() if self._is_known else self._filling
+        return self._watched, _cache(), self._minded_folders(), filling
 
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
-        self._told = *_, filling = self._to_tell()
+        self._told = *_, stranded, filling = self._to_tell()
         veils, minds_local = self._inheritance.veils, any(x[:1] == "/" for x in self.left.watched)
         if veils:
             stop_at_all()
-        elif minds_local and not self._is_known:
+        elif stranded or (minds_local and not self._is_known):
             stop_at_kinds(Kind.LIST)
         if debts or veils or filling.folders or minds_local:
             stop_at(looks=False)
@@ -236,7 +254,7 @@ class BegunFiles:
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
         temporary = os.fsencode(os.path.realpath(os.getenv("TMPDIR") or "/tmp"))
-        watch = Watch(run, cache, *watched, debts, filling, veils, temporary)
+        watch = Watch(run, cache, *watched, debts, filling, veils, temporary, stranded)
         if refusal := recording.ask(watch).unrevealed:
             raise UnfinishedFile(*map(os.fsdecode, refusal))
 
@@ -266,6 +284,17 @@ class BegunFiles:
                         finish(closing)
 
         return closed
+
+    def _note_read(self, part: int, digest: int, array: str) -> None:
+        with self._lock:
+            if self.is_in_batch:
+                with self._at_work():
+                    self._readings.note(part, digest, array)
+
+    def _confirm_reads(self) -> None:
+        if self._readings.is_due:
+            with self._at_work():
+                self._readings.confirm()
 
     def _wrote_chunk(
         self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
@@ -318,6 +347,7 @@ class BegunFiles:
         self._account = _NOTHING
         self._deferred.clear()
         self._inheritance.forget()
+        self._searches, self._readings = stranded_files.Searches(), OwnReadings(self._teller)
         self._own, self.left = OwnFiles(self._teller), LeftFiles(self._teller, self._watched)
 
 

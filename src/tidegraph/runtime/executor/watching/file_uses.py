@@ -195,6 +195,8 @@ def _report_words(command: Any, folder: Any) -> None:
         paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
     for path in paths if near_modules.beside or near_modules.lacking or near_modules.disks else ():
         near_modules.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
+    for pattern in filter(None, (re.match(r"[^*\s]*\*[^/\s]*", x) for x in paths)):  # a shell's
+        report(pattern[0], Use.LIST)
 
 
 def _lists(original: Any, path: Any = None) -> Any:
@@ -213,7 +215,11 @@ def _sought() -> str | None:
 def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:
     mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode")
     own_reads.mind()
-    _report_opening(args[0] if args else named.get(parameter), mode)
+    path: Any = args[0] if args else named.get(parameter)
+    _report_opening(path, mode)
+    if _use_in(mode) is Use.READ and file_watch.minds_reads():
+        with contextlib.suppress(OSError, TypeError, ValueError):  # so that it is no mere trial
+            os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
 
 
 def _handle(parameter: str) -> Hook:

@@ -54,9 +54,10 @@ class BegunFiles:
         client: Callable[[int], Party | None],
         epoch: int,
         log: LogSettings,
+        is_spread: Callable[[], bool],
     ) -> None:
         self._core, self._inbox, self._state = core, inbox, state
-        self._workers, self._client = workers, client
+        self._workers, self._client, self._is_spread = workers, client, is_spread
         settings = FileSettings(2 * core.settings.lease, time.time_ns())
         self._make = partial(LoggedCore, FilesCore, settings, epoch)
         self._log: LogSettings | None = log  # which is begun only once there is something to log
@@ -73,6 +74,8 @@ class BegunFiles:
         self._step(
             [*ledger.files.values(), *ledger.logs.values(), *changes, *ledger.aside.values()]
         )
+        self._step(x for own in ledger.readings.values() for x in own)
+        self._step(x for own in ledger.stranded.values() for x in own.values())
         self._step(self._all_news())
 
     def heard(self, worker: Party, news: FileNews) -> None:
@@ -99,6 +102,8 @@ class BegunFiles:
             self._step(self._news(files.runs(troubled_too=False), files.workers()))
         heirs = self._files.heirs_among(user, assign.graph, enumerate(assign.tasks, assign.first))
         edition = max(self._files.edition(user), self._filling_edition(user, assign.graph))
+        if self._is_spread():
+            edition = max(edition, self._files.stranded.edition(assign.graph))
         return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
 
     def left_by(self, failed: GraphFailed, user: str) -> list[FilesLeft]:

@@ -17,9 +17,13 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
         return
     core = context.core
     others = [w for x, w in core.workers.items() if x != sender.id and x in context.workers]
-    others = [w for w in others if core.responsive[w.id] and w.id not in context.mounts.lacking]
-    others = [w for w in others if not w.blind_ticks] or others
-    likeliest = context.mounts.likeliest(sender.id, os.fsdecode(look.path), [w.id for w in others])
+    others, path = [w for w in others if core.responsive[w.id]], os.fsdecode(look.path)
+    if look.storage:
+        likeliest = set(context.mounts.having(path, look.storage))
+    else:
+        able = [w for w in others if w.id not in context.mounts.lacking]
+        able = [w for w in able if not w.blind_ticks] or able
+        likeliest = context.mounts.likeliest(sender.id, path, [w.id for w in able])
     others = [w for w in others if w.id in likeliest]
     others.sort(key=lambda w: w.id < sender.id)  # so that the same few are not asked by all
     # One on each machine comes first, since a machine's workers mostly share its mounts.

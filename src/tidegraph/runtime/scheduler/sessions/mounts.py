@@ -14,6 +14,8 @@ class MountTables:
     def __init__(self) -> None:
         self.lacking: dict[int, dict[str, str]] = {}  # by worker, as in ``Mounts``
         self.points = Counter[str]()
+        self.is_spread = False  # workers have been in several namespaces, or on several machines
+        self._first = ""  # of those
         self._views: dict[int, View] = {}  # by worker
         self._remote = Counter[tuple[str, str]]()
         # By kernel, the workers that have the same mounts.
@@ -29,13 +31,15 @@ class MountTables:
         old = self._views.get(worker, {})
         if view == old:
             return ()
+        self._first = self._first or views.who(view)
+        self.is_spread |= views.who(view) not in ("", self._first)
         kernel = views.kernel_of(view or old)
-        remote, kinds = set(self._remote), set(alike := self._alike[kernel])
+        remote, kinds = self._networks(), set(alike := self._alike[kernel])
         self._count(worker, old, -1)
         self._count(worker, view, 1)
         if not alike:
             del self._alike[kernel]
-        if remote != self._remote.keys():
+        if remote != self._networks():
             return list(self._views)
         if kinds != alike.keys():
             return [x for some in alike.values() for x in some]
@@ -44,7 +48,10 @@ class MountTables:
     def others(self, worker: int) -> list[View]:
         """With its own, so that it misses what it loses."""
         alike = self._alike.get(views.kernel_of(self._views.get(worker, {})), {})
-        return [dict(self._remote.keys()), *(self._views[next(iter(x))] for x in alike.values())]
+        return [*self._networks(), *(self._views[next(iter(x))] for x in alike.values())]
+
+    def having(self, point: str, storage: str) -> list[int]:
+        return [worker for worker, view in self._views.items() if view.get(point) == storage]
 
     def sentences(self) -> list[str]:
         by_reason = defaultdict[tuple[str, str], list[int]](list)
@@ -64,6 +71,13 @@ class MountTables:
         differing = {x for x in others if storage[x] != own and not own[0]}
         return {x for x in differing if storage[x][0]} or differing or set(others)
 
+    def _networks(self) -> list[View]:
+        """What most have at each place, or else had first, and then each of its rivals."""
+        usual: View = {}
+        for (point, storage), _ in self._remote.most_common():
+            usual.setdefault(point, storage)
+        return [usual, *({x: own} for x, own in sorted(self._remote) if usual[x] != own)]
+
     def _count(self, worker: int, view: View, change: int) -> None:
         if not view:
             return
@@ -82,5 +96,6 @@ class MountTables:
 
 def _add(counter: Counter[_T], keys: Iterable[_T], change: int) -> None:
     for key in keys:
-        if count := counter.pop(key, 0) + change:
-            counter[key] = count
+        counter[key] += change
+        if not counter[key]:
+            del counter[key]

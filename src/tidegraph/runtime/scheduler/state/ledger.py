@@ -18,7 +18,9 @@ from tidegraph.protocol.begun import (
     FileNote,
     How,
     LogEnded,
+    Readings,
     Stage,
+    Stranded,
 )
 from tidegraph.protocol.names import FIRST_STORED, client_of
 from tidegraph.protocol.turns import (
@@ -129,6 +131,8 @@ class Ledger(msgspec.Struct):
     logs: dict[int, ChangeLog] = {}
     changes: dict[int, dict[int, Change]] = {}  # by log, and then by number
     aside: dict[int, Aside] = {}
+    readings: dict[int, list[Readings]] = {}  # by graph
+    stranded: dict[int, dict[bytes, Stranded]] = {}  # by client, and then by path
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -180,6 +184,12 @@ class Ledger(msgspec.Struct):
                 self.aside[entry.id] = entry
                 if not entry.folders:
                     del self.aside[entry.id]
+            case Readings():
+                self.readings.setdefault(entry.graph, []).append(entry)
+            case Stranded():
+                (left := self.stranded.setdefault(client_of(entry.graph), {}))[entry.path] = entry
+                if entry.place is None:
+                    del left[entry.path]
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():
@@ -199,6 +209,8 @@ class Ledger(msgspec.Struct):
         }
         clients = {*self.clients, *map(client_of, self.graphs)}
         self.cached = {n: saved for n, saved in self.cached.items() if n in clients}
+        self.readings = {n: own for n, own in self.readings.items() if n in self.graphs}
+        self.stranded = {n: left for n, left in self.stranded.items() if n in clients}
         self.draws = {
             user: {name: draw for name, draw in draws.items() if client_of(draw.graph) in clients}
             for user, draws in self.draws.items()
