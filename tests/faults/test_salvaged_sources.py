@@ -52,6 +52,7 @@ def test_a_dataset_outlasts_a_failed_sibling_of_its_input(rig, diary, monkeypatc
         with pytest.raises(CannotRetry):
             rig.client.retry(checked)
     assert len(diary.runs()) == 1
+    rig.client.unpublish_dataset("anomaly")
 
 
 @open_bug("J506: a graph that cannot be retried is removed as it fails")
@@ -61,3 +62,5 @@ def test_even_one_that_may_not_run_again(rig, diary):
         after_losing_all(rig)
     except TidegraphError as error:
         expect(False, str(error))
+    finally:
+        rig.client.unpublish_dataset("anomaly")

@@ -38,6 +38,7 @@ def test_a_short_soak_passes_and_reports_what_it_reached() -> None:
 
 
 ONLY_SCRIPTED = [
+    "scheduler: graphs salvaged",
     "scheduler: results that could not be saved",
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
@@ -101,6 +102,25 @@ def values_return_after_a_reader_has_failed() -> run.Results:
     return run._results(world, [])
 
 
+def a_failed_source_is_needed_again(retry_seconds: float = 1000.0) -> run.Results:
+    world = World(Conditions(SchedulerSettings()))
+    worker, client = world.add_worker(Machine("w1", "w1")), world.add_client()
+    source = Plan("source", [[], []], [0.1, 5.0], [9000] * 2, [0, 1], raises={1: 9}, persist=True)
+    source.retry_seconds, source.retry_pauses = retry_seconds, (1e6,)
+    client.submit(source)
+    derived = Plan("derived", [[], [0]], [0.0, 0.1], [9000] * 2, [0, 1], imports={0: (source, 0)})
+    derived.persist = True
+    client.submit(derived)
+    world.run_for(20.0)
+    worker.kill()
+    world.add_worker(Machine("w2", "w2"))
+    plan = Plan("reader", [[], [0]], [0.0, 0.1], [9000, 8], [0, 1], imports={0: (derived, 1)})
+    reader = client.submit(plan)
+    world.run_for(60.0)
+    assert reader.outcome == "answered"
+    return run._results(world, [])
+
+
 def the_only_worker_leaves_a_bequest() -> run.Results:
     world = World(Conditions(SchedulerSettings(storage=True)))
     worker, client = world.add_worker(Machine("w1", "w1")), world.add_client()
@@ -135,6 +155,7 @@ def test_a_scripted_run_reaches_what_no_random_run_does() -> None:
     paths = saved_results_in_trouble().paths + storage_away_while_a_reader_waits().paths
     paths += values_return_after_a_reader_has_failed().paths
     paths += the_only_worker_leaves_a_bequest().paths
+    paths += a_failed_source_is_needed_again().paths + a_failed_source_is_needed_again(1.0).paths
     assert all(paths[path] for path in ONLY_SCRIPTED)
 
 

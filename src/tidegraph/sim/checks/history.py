@@ -105,6 +105,8 @@ class History:
             imports = other.job.plan.imports
             tasks = imports if again and not other.job.removed else other.awaited_imports(known)
             wanted.update(imports[task][1] for task in tasks if imports[task][0] is plan)
+        if self.job.given_up:
+            wanted.difference_update(self.job.dropped)
         for task in reversed(range(len(plan.inputs))):
             if task in wanted and (again or task not in self.fingerprints):
                 wanted.update(plan.inputs[task])

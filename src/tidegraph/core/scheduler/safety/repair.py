@@ -88,6 +88,8 @@ def review(s: Cluster, g: Graph, task: int) -> None:
     elif g.closed and state < DONE and _is_unwanted(g, task):
         s.counters["tasks of closed graphs abandoned"] += 1
         abandon(s, g, task)
+        if task in g.barriers and g.barriers[task].holding:  # or its splits would look needed
+            copies.discard(s, g, [task])
     elif state == DONE:
         if not copies.tend(s, g, task):
             _record_loss(s, g.holder[task], values=1)
