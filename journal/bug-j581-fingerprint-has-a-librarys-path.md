@@ -6,6 +6,8 @@
 
 **Cause.** That class travels by value, with methods whose code and globals name `collections/__init__.py` by its whole path.
 
-**Open.** The path is also how `authors` tells a library's code from an analyst's, so it cannot simply be shortened, as a traceback's is.
+**Fix.** A result has such a path only from the folder in which the library is installed, and its reader puts its own folder in front (`values/library_paths.py`). So `authors` still knows the code for a library's. The whole path is an earlier form.
 
-**Test.** An expected failure in `tests/values/test_value_history.py`.
+**Cost.** One look at the disk for each such file, in each process.
+
+**Test.** `test_nor_does_a_class_or_function_that_a_library_has_made` in `tests/values/test_value_history.py`.

@@ -6,6 +6,19 @@
 
 **Cause.** Nothing says whether a file that outlasts its task is a result or a leftover.
 
-**Fix.** None. Refusing every such file would refuse caches, and each program that does not clean up after itself.
+**Fix.** Leaving such a file is still allowed. The scheduler remembers it for as long as its client (`core/files/stranded.py`), and a later run on another machine raises if it has looked for it and still lacks it at its end.
 
-**Test.** `test_nor_is_what_an_earlier_task_left_on_its_machine`, in `tests/faults/test_unreachable_files.py`, is expected to fail.
+| Option | Outcome |
+|---|---|
+| Refuse every file that outlasts its task there | It refuses caches, and each program that does not clean up |
+| Raise at the look | It refuses a cache that each machine fills for itself |
+| Treat it as a half-written file | Every user's executors would stop at each look, for as long as anybody had a file in `/tmp` |
+| Python's hooks, the recorder only for listings, and one question at the run's end (chosen) | Nothing is watched unless workers have been in two namespaces, and then only in that client's own code |
+
+A program's listing has no pattern, so it counts only in a folder that a task has made. A shell's pattern is taken from the command.
+
+**Still open** for the script's own looks, which nothing sees, and for an older file of that name on the reader's machine. Two machines that have each filled a cache look just like one that has a stale copy.
+
+**Cost.** A note in the state for each such path. Where some are out of sight, each of Python's looks resolves its path. A task that rightly does without now raises (N710).
+
+**Tests.** `tests/faults/test_stranded_files.py`, with expected failures for the rest.

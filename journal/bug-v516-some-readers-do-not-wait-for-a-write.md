@@ -8,8 +8,8 @@
 
 **Fix.** Those readers wait, and so do `ParquetDataset`, `np.fromregex` and four more of pandas'. A graph on one of Dask's local schedulers is searched as the cluster's are.
 
-**Still open** for `np.fromfile`. It is compiled, so it cannot be diverted in place, and a wrapper under its name would keep any earlier reference to it from being pickled. It opens its file through `io.open`, of which the same is true. An audit hook would see that, but can never be removed from the analyst's process.
+`np.fromfile` is compiled, so it cannot be diverted in place, and gets a wrapper under its name. An earlier reference to it could then not be pickled, so the original stays in its compiled module and takes that module's name. An audit hook would see its `open`, but can never be removed from the analyst's process.
 
 **Cost.** None unless the process has a write under way.
 
-**Test.** `test_these_readers_wait_for_the_scripts_write` in `tests/faults/test_ended_writes.py`. The script for the rest is run by hand: `tests/bugs/found_in_0_4/clients/some_readers_do_not_wait_for_the_scripts_write.py`.
+**Tests.** `test_these_readers_wait_for_the_scripts_write` and the one after it, in `tests/faults/test_ended_writes.py`.

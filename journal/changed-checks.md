@@ -2222,3 +2222,12 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 |---|---|
 | `test_many_kept_futures_are_saved_in_slices_and_then_left_alone` demands that 500 kept graphs are tended once each in five ticks, where it was six | A tick now takes a hundred, however many there are. `test_many_graphs.py` counts all of a tick's work |
 | The simulator's audit lets a graph with ready tasks stand in line, where it had to be runnable | A new audit checks the lines and the dormant graphs. The judges of idle slots and of shares are unchanged |
+
+## Kept data and files out of reach (0.5.0)
+
+| Change | Why |
+|---|---|
+| The simulator lets a salvaged graph run and be closed. It checks that it has importers, keeps its failure, and starts only tasks that it had started before | [J506](bug-j506-dataset-is-lost-for-a-failed-sibling.md). A suspended graph still may start nothing |
+| T311's expected failure is replaced by `test_stranded_files.py`, which demands the error for nine ways of looking | Stricter |
+| T313's expected failure is replaced by a test that demands the pause, its reason and right answers | Its worker was awaited as active, which the fix forbids. The old form remains for two mounts with one source |
+| The stand-ins for `srun` pass over all of its options | It has four, where it had one |

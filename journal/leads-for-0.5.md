@@ -7,18 +7,15 @@ What the fixes for files, modules, writers and stored state have left. Most lead
 The rule is core/files/repeating.py; reasons are in journal/when-a-writer-runs-again.md.
 
 ### Open, listed, with expected failures
-- T311, T313, T240: NOT attempted (read only). T313: comparing the mount's source pauses both workers on an alias; a random mark needs I/O on mounts that may hang, and a tie-break. T311: logs already have each surviving file with Place.disk; keep those folders on record as a new Start, and raise in LeftFiles when another disk looks there.
+- T311's and T313's rests: see their files. T313 has not met a real NFS, and could compare the mounts of `--shared` folders too.
 - V190's rest: an O_NOATIME reader; a file not yet seen closed (0.5 s) on a disk with no access times.
 - K401: appends 0.7 ms against 0.09 (not within 3x); temporary files still wait; filling one missing cache file is serial, and fails after 2 minutes with no fault. Idea: let the second writer write a draft, and drop it if the bytes are the same.
 - N605 (regression, loud): stage, load, clean + one death. Idea: pin the destroyer's inputs while they are needed.
 - N607's rest (regression, loud): a library that reads a large old output before replacing it (GDAL).
 
 ### Leads, not listed and not reproduced (could be silent)
-- A given-up run's file that was open for APPENDING has no mark: after undoing, a thawed write doubles a line. Likewise a may_grow MADE file that a later task truncates in place.
+- A may_grow MADE file that a later task truncates in place.
 - A moved XFS or root volume: reruns are covered (by ctime), later jobs only on ext4, btrfs and zfs.
-- recorder/trials.py: h5py read fails, `except OSError` starts afresh, h5py "w" looks like netCDF's own trial.
-- A finished task's files are not synced, so a power cut can empty them.
-- `begun.suspect` still marks only the last 512 files of an unheeded exception.
 - A task that uses keep_files() and then loses its result runs again, as its author is taken to allow.
 - A rerun's listing has one extra dot if a whole getdents buffer is hidden; /proc/self/cwd shows the draft.
 - V524: a program that lists by itself misses targets that are not there yet.
@@ -99,8 +96,6 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 ## Writers
 
 ### Open
-- V570: a repeated store whose function opens its own target by name, in a bucket (xfail in tests/faults/test_ended_writes.py). On disk `zarr/rereads.py` notes digests in the fence. A bucket needs notes as objects, with cleanup. `job.retry()` has a new fence, so it forgets the notes on disk too (by reading).
-- V516: only `np.fromfile` (compiled; a wrapper breaks pickles of earlier references).
 - N517: not tried. Idea: `file_targets.close_handles`, send the manager with mode "r", and drop thread locks from its CombinedLock.
 - N230 is wider: after a doubtful sort, to_parquet, float sums and groupby without sort=True raise. The cure is fewer doubts. `arrow_tokens.keeping()` + `computed_text.forget` is exact (used for `categorize`), and could serve `unique`, `drop_duplicates`, `nlargest`, at the price of digesting sliced text.
 
@@ -124,8 +119,6 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 ## Stored state
 
 ### Open
-- **J581** Code that travels by value (a namedtuple or dataclass made in a task) has its library's whole path, so a worker with Python elsewhere cannot remake it. `authors` needs that path, so shorten it only for the fingerprint.
-- **J634** 0.4.0's tracebacks through Tidegraph's hooks (`open`) cannot be reproduced. Only old data, and only if its chunks are lost.
 - **N580** (half of N433) `was_restored` takes `cp -al` for a restore. Birth times would tell most restores, but not one by `cp -al`. Not tried, since a missed restore repeats tasks.
 - I403: files set aside by an earlier release, or for a graph that has just gone, and daily usage, still go by the name.
 - I401: `status` reports no gap for a user with no known issued file. An earlier release's register with `--state-dir` does not say where the lab was, so a lab moved during that upgrade does not relist its files.

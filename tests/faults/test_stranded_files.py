@@ -94,3 +94,10 @@ def test_but_each_machine_may_have_its_cache_and_its_leftovers(rig, local):
 def test_nor_does_the_script(rig, local):
     on(rig, "A", (local / "part").write_text, "1")
     expect((local / "part").exists(), "it finds nothing")
+
+
+@open_bug("N710: a look that rightly does without is like one that does not")
+def test_but_a_task_might_clear_away_whatever_is_there(rig, local):
+    on(rig, "A", (part := local / "part").write_text, "1")
+    future = rig.client.submit(lambda: part.exists() and part.unlink(), resources={"B": 1})
+    expect(not (error := future.exception(PATIENCE)), str(error))

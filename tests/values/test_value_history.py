@@ -13,6 +13,7 @@ import types
 import pytest
 from tblib import pickling_support
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode, library_paths
 from tidegraph.values.earlier_forms import any_matches
 from tidegraph.values.failures import decode_failure, encode_failure
@@ -101,6 +102,13 @@ def test_an_earlier_releases_libraries_may_have_been_where_its_client_says(monke
     former = f"/former/{os.path.basename(here)}"
     monkeypatch.setattr(library_paths, "former_folders", ["/elsewhere", former])
     assert any_matches(has_moved) and not has_moved()
+
+
+@open_bug("J634: only a client beside its scheduler has said where it had its libraries")
+def test_or_anywhere_else(monkeypatch):
+    error, folder = caught("json.loads('{')"), os.path.basename(os.path.dirname(os.__file__))
+    monkeypatch.setattr(library_paths, "former_folders", [])
+    expect(any_matches(lambda: f"/former/{folder}".encode() in encode(error)), "it is not tried")
 
 
 def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():
