@@ -16,6 +16,7 @@
 | Python's hooks, the recorder only for listings, and one question at the run's end (chosen) | Nothing is watched unless workers have been in two namespaces, and then only in that client's own code |
 
 A program's listing has no pattern, so it counts only in a folder that a task has made. A shell's pattern is taken from the command.
+The first version refused a task that removed a work folder, made it again, filled it and listed it. Such a listing is now excused, though that spares a last writer who lists all the parts too.
 
 **Still open** for the script's own looks, which nothing sees, and for an older file of that name on the reader's machine. Two machines that have each filled a cache look just like one that has a stale copy.
 

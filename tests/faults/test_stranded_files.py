@@ -57,6 +57,7 @@ def test_whatever_looks_for_one_raises(rig, local):
         ("part-a", tried),
         ("part-a", lambda: subprocess.getoutput(f"cat {local}/part-*")),
         ("batch-a", lambda: [*batch.glob("*")]),
+        ("batch-a/day", lambda: (batch.mkdir(), os.listdir(batch), batch.rmdir())),
         ("batch-a/day", lambda: os.path.isfile(batch / "day")),
         ("table/a", lambda: pd.read_parquet(local / "table")),
         ("table/a", lambda: subprocess.getoutput(f"ls {local}/table")),
@@ -84,7 +85,13 @@ def test_but_each_machine_may_have_its_cache_and_its_leftovers(rig, local):
         found = glob.glob(f"{local}/work/{name}*"), subprocess.getoutput(f"cat {own}*")
         return found == ([str(own)], name) and "cache" in os.listdir(local)
 
+    def afresh(name):
+        shutil.rmtree(folder := local / "scratch", ignore_errors=True)
+        folder.mkdir(), (folder / name).touch()
+        return os.listdir(folder) == [name] == subprocess.getoutput(f"ls {folder}").split()
+
     for machine in "ABAB":
+        assert on(rig, machine, afresh, machine)
         assert on(rig, machine, cached) == (["weights"], "1", False)
         assert on(rig, machine, untidy, machine)
     on(rig, "B", shutil.rmtree, local / "work")

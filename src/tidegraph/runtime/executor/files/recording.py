@@ -135,7 +135,7 @@ class Account(Record):
     unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
     disputed: list[bytes] = []  # see ``rerouting``
     unrevealed: list[bytes] = []  # the disk refused to put the run's files in their places
-    listed: list[bytes] = []  # folders among the ``stranded``
+    listed: dict[bytes, bool] = {}  # folders among the ``stranded``, and whether it made each
 
 
 Request = (

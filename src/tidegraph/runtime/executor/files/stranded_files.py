@@ -5,6 +5,8 @@ judged as the run ends, so a task may make a copy of its own, as of a cache. See
 ``core.files.stranded``.
 """
 
+import contextlib
+import fnmatch
 import os
 from collections.abc import Iterable
 from typing import Final
@@ -41,11 +43,21 @@ class Searches:
         if not os.path.lexists(path):
             self._paths.add(path)
 
-    def conclude(self, teller: Teller, folders: Iterable[bytes]) -> None:
-        """The run has returned, and its recorder has seen it list those."""
+    def conclude(self, teller: Teller, folders: dict[bytes, bool]) -> None:
+        """The run has returned. Those are ``Account.listed``."""
+
+        def is_of_others(folder: bytes, pattern: bytes = b"*") -> bool:
+            """Not if the run has begun that folder afresh, and has what it wanted there."""
+            with contextlib.suppress(OSError):
+                return not (folders.get(folder) and fnmatch.filter(os.listdir(folder), pattern))
+            return True
+
         unexplained = {*folders}.difference(map(os.path.dirname, self._patterns))
-        paths = [x for x in self._paths if not os.path.lexists(x)]
-        kinds = paths, [*self._patterns], [*filter(os.path.isdir, unexplained)]
+        kinds = (
+            [x for x in self._paths if not os.path.lexists(x)],
+            [x for x in self._patterns if is_of_others(*os.path.split(x))],
+            [x for x in unexplained if os.path.isdir(x) and is_of_others(x)],
+        )
         for start in range(0, max(map(len, kinds)), _MOST_IN_A_MESSAGE):
             sought = Sought(*(own[start : start + _MOST_IN_A_MESSAGE] for own in kinds))
             found = teller.ask(Event.HAS_SOUGHT, about=sought).stranded
