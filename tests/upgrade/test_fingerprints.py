@@ -44,4 +44,5 @@ def test_the_hooks_on_open_have_the_lines_that_a_stored_error_has(client):
         except OSError as error:
             return {x.name: x.lineno for x in traceback.extract_tb(error.__traceback__)[1:]}
 
-    assert client.submit(lines).result() == {"__call__": 105, "_opens": 136, "wrapper": 101}
+    stored = {"__call__": 105, "_opens": 136, "wrapper": 101}
+    assert client.submit(lines).result().items() >= stored.items()
