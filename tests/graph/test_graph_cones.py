@@ -3,6 +3,7 @@
 import operator
 import os
 import pickle
+import time
 
 import dask
 import dask.array as da
@@ -65,8 +66,8 @@ def large(chunks, megabytes):
 
 
 def series(x):
-    time = xr.date_range("2001-01-01", periods=len(x))
-    return xr.DataArray(x, {"time": time}, ("time", "x"))
+    days = xr.date_range("2001-01-01", periods=len(x))
+    return xr.DataArray(x, {"time": days}, ("time", "x"))
 
 
 ANALYSES = {
@@ -273,6 +274,43 @@ def test_on_a_cluster_a_member_has_its_own_key_and_its_own_error(every_cone, cli
     with pytest.raises(TaskError, match="no such file") as raised:
         total.compute()
     assert raised.value.key == (x.name, 7, 0)
+
+
+@pytest.mark.parametrize("ending", ["error", "cancel"])
+def test_a_cone_starts_no_further_load_once_its_job_is_stopping(client, tmp_path, ending):
+    began, mended = tmp_path / "began", tmp_path / "mended"
+    began.mkdir()
+
+    def load(block_id=None, shape=None):
+        if not mended.exists():
+            (began / str(block_id[0])).touch()
+            while len(os.listdir(began)) < 2:
+                time.sleep(0.01)
+            if ending == "error" and block_id[0] == 0:
+                raise ValueError("no such day")
+            time.sleep(1)
+        return made(block_id)
+
+    job = client.submit(field(1024, load=load).sum(0, split_every=4))
+    if ending == "cancel":
+        while len(os.listdir(began)) < 2:
+            time.sleep(0.01)
+        job.cancel()
+    else:
+        with pytest.raises(ValueError, match="no such day"):
+            job.result()
+    assert len(os.listdir(began)) < 16  # the loads of one cone
+    if ending == "error":
+        mended.touch()
+        expected = field(1024).sum(0, split_every=4).compute(scheduler="sync")
+        assert job.retry().result().tobytes() == expected.tobytes()
+
+
+def test_the_larger_piece_of_a_chunk_is_cut_by_the_cone_that_needs_it():
+    x = large(256, 32)
+    shifted = x.rechunk({0: (12, *[16] * 255, 4)})
+    graph = compiled(shifted.sum(1))
+    assert dict(zip(graph.group_names, graph.group_sizes(), strict=True))["rechunk-split"] <= 256
 
 
 def test_a_crash_names_the_loads_that_may_have_caused_it(every_cone, client):

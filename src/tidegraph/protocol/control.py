@@ -179,6 +179,7 @@ class Halt(Record):
     """Hand back each run of this graph that you now have, unless it has started."""
 
     graph: int
+    is_failing: bool = False  # so a cone that has started need not finish either
 
 
 class DropGraph(Record):

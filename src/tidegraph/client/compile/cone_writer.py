@@ -16,6 +16,7 @@ from tidegraph.graph.recipes.blobs import encode_names
 from tidegraph.graph.recipes.cones import Cone
 from tidegraph.integrations.dask.layers.chains import Chains
 
+_FIRST_MEMBERS: Final = 64
 _MOST_MEMBERS: Final = 8192  # in a batch, so that workers are not kept waiting for it
 
 
@@ -40,7 +41,7 @@ class ConeWriter(ChainWriter):
         cones, tasks = self._cones, self._task_of[nodes].astype(np.int64)
         tasks = tasks[: 1 + cones.members.counts[tasks].cumsum().searchsorted(_MOST_MEMBERS)]
         members = cones.members.of_each(tasks)
-        texts, count = whole_rows(super().write, cones.nodes[members.inputs], members.bounds)
+        texts, count = whole_rows(self._write_members, cones.nodes[members.inputs], members.bounds)
         recipes = [texts[start] for start in members.bounds[:count].tolist()]
         given = self._edges.of_each(tasks[:count])
         reads_tuple = given.keeping(self._results.counts[given.inputs] > 1).counts > 0
@@ -51,6 +52,15 @@ class ConeWriter(ChainWriter):
             for row, recipe in zip(rows.tolist(), packed, strict=True):
                 recipes[row] = self.fitted(marshal.dumps((op.CONE, recipe), MARSHAL))
         return recipes
+
+    def _write_members(self, nodes: Indexes) -> list[bytes]:
+        """A layer's template serves only from the batch after its first, so that one is short."""
+        if not self.pool.is_empty:
+            return super().write(nodes)
+        texts = super().write(nodes[:_FIRST_MEMBERS])
+        if len(texts) == _FIRST_MEMBERS < len(nodes):
+            texts += super().write(nodes[_FIRST_MEMBERS:])
+        return texts
 
     def _packed(self, tasks: Indexes, texts: list[bytes]) -> list[bytes]:
         """``texts`` are the recipes of these tasks' members."""

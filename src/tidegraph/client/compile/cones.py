@@ -99,7 +99,8 @@ def _traits(read: Layered, nodes: Indexes, edges: Edges) -> Traits:
     sizes = _sizes(read, nodes, edges, is_literal | is_cut)
     loaded = np.maximum(behind, sizes) * (is_load | (edges.counts == 0))
     is_end = among([*read.roots, *read.stores.tolist()])
-    return Traits(scan.kinds[nodes], sizes, loaded, is_load & ~is_alone, is_cut, is_end, is_alone)
+    cuts = is_cut, chains.takes_most(nodes)
+    return Traits(scan.kinds[nodes], sizes, loaded, is_load & ~is_alone, *cuts, is_end, is_alone)
 
 
 def _any_read(edges: Edges, marked: Mask) -> Mask:

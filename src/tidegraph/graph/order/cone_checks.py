@@ -28,6 +28,7 @@ class Traits(NamedTuple):
     loaded: Amounts  # the bytes of data that it brings into the graph
     is_load: Mask  # it does so with code that may be slow, or fail now and then
     is_cut: Mask  # it only takes a part of its one input
+    is_bulk: Mask  # and that is known to be most of it
     is_end: Mask  # it may be only the last member of a cone
     is_alone: Mask  # it may be a member of none
 
@@ -138,8 +139,7 @@ def _held_up(
     freed = most_of(task[given.inputs], clock[at[given.readers()]], len(at))[task]
     is_held = freed - most_of(edges.inputs, clock[edges.readers()], len(task)) > far
     is_held &= np.bincount(given.inputs, minlength=len(task)) > 0
-    if traits.sizes[is_held].sum() <= far:
-        is_held[:] = False
+    is_held &= (np.bincount(traits.kinds, traits.sizes * is_held) > far)[traits.kinds]
     reads_held = edges.keeping(is_held[edges.inputs]).counts > 0
     return is_held, reads_held & (clock[at[task]] - clock > far)
 
@@ -147,7 +147,7 @@ def _held_up(
 def _slivers(outer: Edges, traits: Traits, task: Indexes) -> Mask:
     """The members that cut a part from an input which no other member of their task needs."""
     readers = outer.readers()
-    pairs, is_cut = task[readers] << 32 | outer.inputs, traits.is_cut[readers]
+    pairs, is_cut = task[readers] << 32 | outer.inputs, (traits.is_cut & ~traits.is_bulk)[readers]
     slivers = np.zeros(len(task), bool)
     slivers[readers[is_cut][~np.isin(pairs[is_cut], pairs[~is_cut])]] = True
     return slivers

@@ -26,6 +26,7 @@ from tidegraph.values.origins import literal_place, new_name
 
 _SHORT_STRING: Final = 256
 SHORT_SEQUENCE: Final = 32
+_SHORT_LIST: Final = 6
 _INLINE_BYTES: Final = 1024
 _PAGED_BYTES: Final = 16 << 10  # anything larger is a blob of its own
 _PAGE_BYTES: Final = 48 << 10
@@ -94,7 +95,7 @@ class LiteralPool:
         """
 
         def pooled(item: Any) -> Any:
-            if (expression := _empty(item)) is None:
+            if (expression := _short(item)) is None:
                 if id(item) not in self._references or id(item) in self.generators:
                     return UNSETTLED
                 expression = _placed(item, [op.SHARED, self._references[id(item)]])
@@ -126,7 +127,7 @@ class LiteralPool:
         return other(value)
 
     def _object(self, value: Any) -> list[Any]:
-        expression = _empty(value) or self._pickled(value)
+        expression = _short(value) or self._pickled(value)
         if self._noted is not None and id(value) not in self.importable:
             self._noted.append((value, expression))
         return _placed(value, expression)
@@ -398,10 +399,11 @@ class _Pickler(ValuePickler):
         return super().reducer_override(obj)
 
 
-def _empty(value: Any) -> list[Any] | None:
-    if (type(value) is list or type(value) is dict) and not value:
-        return [op.LIST if type(value) is list else op.DICT]
-    return None
+def _short(value: Any) -> list[Any] | None:
+    """An empty dict, or a list of a few whole numbers, such as each join of a rechunk has."""
+    if type(value) is list and len(value) <= _SHORT_LIST and {int}.issuperset(map(type, value)):
+        return [op.LIST, *value]
+    return [op.DICT] if type(value) is dict and not value else None
 
 
 def _placed(value: Any, expression: list[Any]) -> list[Any]:

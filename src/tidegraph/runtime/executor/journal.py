@@ -63,6 +63,9 @@ WOKEN, MISSED = 10, 11
 has a refusal for ``near_modules``.
 """
 
+UNWANTED = 12
+"""The worker sets this once no run that is left of the batch is wanted: see ``cones``."""
+
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""
 
@@ -96,7 +99,7 @@ class Journal:
 
     def begin(self, runs: int) -> None:
         """Prepare for a batch, while the executor is idle."""
-        self._issued, self.run[LEAVE] = runs, 0
+        self._issued, self.run[LEAVE], self.run[UNWANTED] = runs, 0, 0
         _libc.sem_init(self._tickets, 1, runs)
         _libc.sem_init(self._finished, 1, 0)
 

@@ -395,7 +395,15 @@ class Incarnation:
                 self._start(self._profile(message.graph))
             case control.Drain():
                 self._draining_since = min(self._draining_since, clock())
-        return isinstance(message, control.Replicate | control.DropGraph | control.Drain)
+            case control.Cancel():  # after any step that may yet start one of those runs
+                self._loop.call_soon(self._wind_down, message.graph, set(message.assignments))
+            case control.Halt(is_failing=True):
+                self._loop.call_soon(self._wind_down, message.graph, None)
+        return type(message) in _ALSO_FOR_THE_CORE
+
+    def _wind_down(self, graph: int, unwanted: set[int] | None) -> None:
+        for slot in self._slots:
+            slot.wind_down(graph, unwanted)
 
     def _step(self) -> None:
         if self._closed:
@@ -858,6 +866,9 @@ def _as_fetched(fetch: int, arrived: dict[int, Stored]) -> io.Fetched:
     return io.Fetched(fetch, [name] if size == len(arrived[name]) else [], size)
 
 
+_ALSO_FOR_THE_CORE: Final = frozenset(
+    {control.Replicate, control.DropGraph, control.Drain, control.Cancel, control.Halt}
+)
 _NOTED: Final = frozenset(
     {
         wire.Synced,
@@ -877,10 +888,8 @@ _NOTED: Final = frozenset(
         wire.RelayRefused,
         wire.RelayPull,
         wire.PackKept,
-        control.Replicate,
-        control.DropGraph,
-        control.Drain,
         control.Unwanted,
+        *_ALSO_FOR_THE_CORE,
     }
 )
 

@@ -32,6 +32,7 @@ from tidegraph.runtime.executor.journal import (
     ROW_WORDS,
     RUNNING,
     STOPPING,
+    UNWANTED,
     clock,
 )
 from tidegraph.runtime.executor.messages import USUAL, Batch, Raised, Variant
@@ -71,6 +72,7 @@ class _Out:
         "current",
         "end",
         "forged",
+        "graph",
         "hung",
         "inner",
         "lapsed",
@@ -86,7 +88,7 @@ class _Out:
 
     def __init__(self, execute: Execute, spares: list[Spare]) -> None:
         self.assignments = assignments = execute.assignments
-        self.timeouts = execute.timeouts
+        self.graph, self.timeouts = execute.graph, execute.timeouts
         self.inner, self.unit_at = execute.inner, execute.unit_at
         self.current = -1  # the run that was in progress at the last harvest
         self.sent_at = clock()
@@ -214,6 +216,15 @@ class Slot:
         if generation == self.generation and (executor := self._executor) is not None:
             executor.journal.run[STOPPING] = executor.journal.run[RUNNING]
             executor.child.kill()
+
+    def wind_down(self, graph: int, unwanted: set[int] | None) -> None:
+        """Have a cone start no further load, if these runs are all that is left. None is all."""
+        if (out := self._out) is None or out.graph != graph or self._executor is None:
+            return
+        journal = self._executor.journal
+        left = out.assignments[max(0, journal.finished()) : out.allowed]
+        if unwanted is None or unwanted.issuperset(left):
+            journal.run[UNWANTED] = 1
 
     def void(self) -> None:
         """Its runs may have taken a missing folder for an empty one, so they count as lost."""

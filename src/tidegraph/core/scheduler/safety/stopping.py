@@ -69,7 +69,7 @@ def halt(s: Cluster, g: Graph) -> None:
         tell_of_wait(s, g)
     for worker, load in g.loads.items():
         if load.runs:
-            s.outbox(worker).append(Halt(g.id))
+            s.outbox(worker).append(Halt(g.id, g.is_failing))
 
 
 def on_pause(s: Cluster, g: Graph, _: Pause) -> None:

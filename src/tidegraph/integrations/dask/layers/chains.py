@@ -7,6 +7,7 @@ see only the parts of them that their sides cut.
 """
 
 import copy
+import math
 import operator
 from typing import Any, Final
 
@@ -17,7 +18,7 @@ from dask.array.chunk import getitem
 from dask.array.optimization import GETTERS, _optimize_slices
 from numpy.typing import NDArray
 
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.edges import Edges, Indexes, taken
 from tidegraph.graph.probing import peek
 from tidegraph.integrations.dask.layers.layered_scan import LayeredScan
 from tidegraph.integrations.dask.layers.pieces import best_branched, best_cut_late
@@ -166,6 +167,15 @@ class Chains:
         cuts = np.array(list(map(_is_cut, _examples(self.scan, self.scan.tasks))))
         return np.asarray(cuts[self.scan.kinds[nodes]] & cuts[self.scan.kinds[self.heads[nodes]]])
 
+    def takes_most(self, nodes: Indexes) -> NDArray[np.bool_]:
+        """Whether each of these tasks cuts a rechunk's piece that is over half of its chunk."""
+        scan, is_most = self.scan, np.zeros(len(self.heads), bool)
+        pieces = self._pieces[self._pieces < scan.graph.firsts[0]]  # a table's are many and small
+        volumes = np.array(list(map(_volume, taken(scan.tasks, pieces))))
+        chunks = scan.edges.inputs[scan.edges.bounds[pieces]]
+        is_most[pieces] = 2 * volumes > np.bincount(chunks, volumes)[chunks]
+        return np.asarray(is_most[self.heads[nodes]])
+
     def sides(self, nodes: Indexes) -> tuple[Edges, Indexes]:
         """The sides of each of these tasks, and their places among its inputs."""
         read = self.scan.edges.of_each(self.heads[nodes])
@@ -252,6 +262,14 @@ def _is_pick(task: Any) -> bool:
 def _is_piece(task: Any) -> bool:
     is_slice = peek(task, "func", None) is getitem and type(task.key) is tuple
     return is_slice and str(task.key[0]).startswith("rechunk-split")
+
+
+def _volume(piece: Any) -> int:
+    index = piece.args[1]
+    try:
+        return math.prod([part.stop - part.start for part in index])
+    except (TypeError, AttributeError):  # the chunks' sizes are not known
+        return 0
 
 
 def _is_combine(key: Any) -> bool:
