@@ -111,9 +111,17 @@ def find_cones(edges: Edges, traits: Traits, limits: Limits) -> Indexes | None:
         if (tasks := _by_every_rule(former, levels, limits)) is former:
             return None
         if (found := objections(edges, traits, tasks.of_former, tasks.at, limits)) is None:
-            return tasks.of_former
+            return tasks.of_former if _is_sound(former, tasks, traits.is_end) else None
         former = replace(former, marks=Marks(*map(np.logical_or, former.marks, found)))
     return None
+
+
+def _is_sound(former: _Tasks, tasks: _Tasks, is_end: Mask) -> bool:
+    """Whether they are in order, and each end is its task's one result."""
+    task = tasks.of_former
+    is_result = former.edges.leave(task)
+    is_sole = is_result & (np.bincount(task, is_result) == 1)[task]
+    return bool((tasks.edges.inputs < tasks.edges.readers()).all() and is_sole[is_end].all())
 
 
 def _by_every_rule(former: _Tasks, levels: list[Indexes], limits: Limits) -> _Tasks:
@@ -236,7 +244,7 @@ def _with_same_readers(tasks: _Tasks, limits: Limits) -> _Tasks:
 
 
 def _marks(neighbours: Edges, chosen: Indexes, seed: int = 0) -> Indexes:
-    """A hash of each one's set of neighbours. A collision could not get past the scheduler."""
+    """A hash of each one's set of neighbours. ``_is_sound`` would see what a collision spoilt."""
     own = neighbours.of_each(chosen)
     numbers = np.random.default_rng(seed).integers(1 << 63, size=len(neighbours))
     return np.asarray(np.add.reduceat(numbers[own.inputs], own.bounds[:-1]))
