@@ -180,7 +180,7 @@ def _room(s: Cluster) -> int:
 
 
 def _loss_interval(s: Cluster, wave: float = 0.0) -> float:
-    """The seconds to expect between losses. Deaths within ``wave`` seconds of one are part of it."""
+    """The seconds to expect between losses. Each includes the deaths of ``wave`` seconds."""
     since, losses = s.now - tuning.MEMORY_SECONDS, 0
     for death in s.deaths.values():
         if death.time >= since and not death.drained:
