@@ -64,7 +64,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         if me in g.loads or me in g.queues.homes or g.needs or g.queues.oversized
     ]
     own = [g for g in known if _has_part(w, g)]
-    tolls, last_resorts = dict.fromkeys(own, 0.0), {}
+    tolls, last_resorts = dict.fromkeys(own, 0.0), dict[Graph, float]()
     handicaps = _handicaps(s, w)
     most = len(own) + (tuning.OFFERS if has_lineup(s) else len(s.runnable))
     for g in _others(s, w, own, handicaps):
