@@ -299,11 +299,12 @@ class Driver:
         for entry in entries:
             self.stored.name(graphs[entry.id])
             if entry.whole:
-                self.jobs.resume(graphs[entry.id])
-            elif stakes.has_kept_values(self.core, entry.id):
+                continue
+            if stakes.has_kept_values(self.core, entry.id):
                 self._leave_bare(graphs[entry.id], stakes.unkept_calls(self.core, entry.id))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+        self.jobs.resume([graphs[entry.id] for entry in entries if entry.whole])
 
     def _once_durable(self, action: Callable[[], None]) -> None:
         """Do this when all that is in the inbox is."""
@@ -476,9 +477,9 @@ class Driver:
 
     def _forget_refused_graphs(self, client: int) -> None:
         """No ``ForgetGraph`` comes for a departed client's graphs that the core never took."""
-        for data in self.graphs:
-            if split_graph_id(data.id)[0] == client and views.owner(self.core, data.id) is None:
-                self.state.in_turn(partial(self._forget, data.id))
+        for graph in self.graphs.submitted_by(client):
+            if views.owner(self.core, graph) is None:
+                self.state.in_turn(partial(self._forget, graph))
         self.state.in_turn(partial(self._announce_if_ended, client))
 
     def _now(self) -> float:
@@ -613,6 +614,7 @@ class Driver:
             match instruction:
                 case ToClient() if instruction.client in clients:
                     clients[instruction.client].forward(instruction.messages)
+                    self.jobs.may_end.update(news.graph for news in instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
                 case DeleteFiles():
@@ -621,6 +623,7 @@ class Driver:
                     self.state.once_synced(partial(self._delete_packs, instruction))
                 case Shelve():
                     self._shelves.save(instruction)
+                    self.jobs.may_end.add(instruction.graph)
                 case Probe() if instruction.worker in workers:
                     workers[instruction.worker].probe()
                 case Dismiss() if instruction.worker in workers:

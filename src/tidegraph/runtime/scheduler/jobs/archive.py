@@ -13,7 +13,7 @@ import os
 import sqlite3
 import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from datetime import datetime
 from glob import glob
 from pathlib import Path
@@ -93,9 +93,9 @@ class Archive:
                     summaries.append(report.summary)
             self._writes.append(self._thread.submit(self._write, summaries, encoded, usage))
 
-    def conclude(self, origin: int, graph: int, ending: str) -> None:
-        """Put right a job that was last saved while it ran."""
-        self._thread.submit(self._use, _conclude, origin, graph, ending)
+    def conclude(self, origin: int, endings: Mapping[int, str]) -> None:
+        """Put right those of these graphs' jobs that were last saved while they ran."""
+        self._thread.submit(self._use, _conclude, origin, endings)
 
     async def report(self, origin: int, graph: int) -> JobReport | None:
         query = "SELECT report FROM jobs WHERE origin = ? AND graph = ?"
@@ -205,15 +205,15 @@ def _check_version(path: Path) -> None:
             raise msgspec.DecodeError("its version is unknown")
 
 
-def _conclude(database: sqlite3.Connection, origin: int, graph: int, ending: str) -> None:
-    def saved(column: str) -> list[bytes]:
-        query = f"SELECT {column} FROM jobs WHERE origin = ? AND graph = ?"
-        return [row[0] for row in database.execute(query, (origin, graph))]
-
-    if any(_decode_summary(each).state != ending for each in saved("summary")):
-        report = _decode_report(*saved("report"))
-        report.summary.state = ending
-        _write_job(database, report.summary, msgspec.msgpack.encode(report))
+def _conclude(database: sqlite3.Connection, origin: int, endings: Mapping[int, str]) -> None:
+    saved = database.execute("SELECT graph, summary FROM jobs WHERE origin = ?", (origin,))
+    for graph, summary in saved.fetchall():
+        if graph in endings and _decode_summary(summary).state != endings[graph]:
+            query = "SELECT report FROM jobs WHERE origin = ? AND graph = ?"
+            for (packed,) in database.execute(query, (origin, graph)).fetchall():
+                report = _decode_report(packed)
+                report.summary.state = endings[graph]
+                _write_job(database, report.summary, msgspec.msgpack.encode(report))
 
 
 def _copy_whole_rows(database: sqlite3.Connection, damaged: Path) -> None:

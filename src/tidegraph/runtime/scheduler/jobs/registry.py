@@ -1,7 +1,8 @@
 """Follow every job from its submission into the archive, and answer questions about them.
 
 Looking at a job costs more, the larger it is. Each waits in proportion before it is looked at
-again, so that all of them together take a small, fixed share of the scheduler's time.
+again, so that all of them together take a small, fixed share of the scheduler's time. Thousands may
+be queued, so they also take turns, and a tick has only so many.
 """
 
 import asyncio
@@ -10,12 +11,14 @@ import logging
 import math
 import random
 import time
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections import Counter, OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager
+from itertools import islice
 from typing import Final
 
 from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler.views import GraphWatch
 from tidegraph.net.auth.clusterfile import private_folder
 from tidegraph.net.auth.credentials import Principal, Role
 from tidegraph.protocol.job_ids import parse_job_id
@@ -45,6 +48,8 @@ _LOOKING_SHARE: Final = 0.002  # of the scheduler's time
 _SURVEYING_SHARE: Final = 0.001
 _TICK_SECONDS: Final = 0.25
 _TURN_SECONDS: Final = 0.002
+_FOLLOWED: Final = 100  # running jobs in a tick
+_FOLLOWING_SECONDS: Final = 0.005  # after which the rest of those wait for the next
 _SETTLE_SECONDS: Final = 1.5  # after a job's end, for its workers' last samples to arrive
 _FIRST_SAVE_SECONDS: Final = 5.0  # a running job is saved too, in case the scheduler is killed
 _SOON_SECONDS: Final = 0.02  # and so is an ending, before it has settled
@@ -76,7 +81,8 @@ class Jobs:
         ]
         self._archive = Archive(private_folder(config.cluster_file) / "history.sqlite")
         self._records: dict[int, JobRecord] = {}  # those that are running or settling
-        self._running: dict[int, JobRecord] = {}
+        self._running = OrderedDict[int, JobRecord]()  # in the order of their turns
+        self.may_end: set[int] = set()  # graphs of which there is news, so that they go out of turn
         self._settling: deque[JobRecord] = deque()
         self._unsaved: deque[JobRecord] = deque(maxlen=_MOST_SOON)
         self._saving: asyncio.TimerHandle | None = None
@@ -120,16 +126,19 @@ class Jobs:
             record = JobRecord(self._core, self._origin, data, description)
             self._records[data.id] = self._running[data.id] = record
 
-    def resume(self, data: GraphData) -> None:
-        """For a graph that an earlier scheduler had. One that ended there is in the history."""
-        self.begin(data)
-        if (record := self._records.get(data.id)) is not None and record.has_ended():
-            del self._records[data.id], self._running[data.id]
-            with self._contained(record):
-                record.end(self._survey)
-                self._archive.conclude(self._origin, data.id, record.ending)
-        elif record is not None:
-            record.resume("The scheduler was restarted")
+    def resume(self, graphs: Iterable[GraphData]) -> None:
+        """For those that an earlier scheduler had. One that ended there is in the history."""
+        endings = {}
+        for data in graphs:
+            g = self._core.graphs.get(data.id)
+            if g is not None and (ending := GraphWatch(self._core, g).ending()):
+                endings[data.id] = ending
+                continue
+            self.begin(data)
+            if (record := self._records.get(data.id)) is not None:
+                record.resume("The scheduler was restarted")
+        if endings:
+            self._archive.conclude(self._origin, endings)
 
     def retried(self, data: GraphData) -> None:
         """It has a new page, in place of that of its failure."""
@@ -210,22 +219,35 @@ class Jobs:
             with self._surveys.spending(_SURVEYING_SHARE):
                 self._survey = Survey(self._core, now)
         self._quick_allowed = min(self._quick_allowed + _TICK_SECONDS, _QUICK_BURST)
-        reports, pause_at = [], now + _TURN_SECONDS
+        named, self.may_end = self.may_end, set()
         settled = self._take_settled(now)
-        for record in [*self._running.values(), *settled]:
-            with self._contained(record):
-                if record in settled or self._look(record, now):
-                    reports.append(record.report())
+        reports, pause_at = self._look_in_turn(now), now + _TURN_SECONDS
+        for record in [*filter(None, map(self._running.get, named)), *settled]:
             if time.monotonic() > pause_at:
                 await asyncio.sleep(0)
                 pause_at = time.monotonic() + _TURN_SECONDS
+            with self._contained(record):
+                if record in settled:
+                    reports.append(record.report())
+                elif self._running.get(record.data.id) is record and record.has_ended():
+                    self._end(record)
         if reports or now >= self._usage_at:
             self._save(reports)
 
+    def _look_in_turn(self, now: float) -> list[JobReport]:
+        """Gives those that are to be saved as they are."""
+        reports, until = [], time.monotonic() + _FOLLOWING_SECONDS
+        for record in list(islice(self._running.values(), _FOLLOWED)):
+            self._running.move_to_end(record.data.id)
+            with self._contained(record):
+                if self._look(record, now):
+                    reports.append(record.report())
+            if time.monotonic() > until:
+                break
+        return reports
+
     def _look(self, record: JobRecord, now: float) -> bool:
         """If it is due. Says whether it should be saved as it is."""
-        if record.data.id not in self._running:
-            return False
         if record.has_ended():
             self._end(record)
         elif now >= record.pacer.due_at:

@@ -30,7 +30,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.state.files import pack_name
 from tidegraph.runtime.scheduler.state.kept_files import KeptFiles, discard
-from tidegraph.runtime.scheduler.state.shelf_files import Reader, Writer, check_room
+from tidegraph.runtime.scheduler.state.shelf_files import Reader, Writer, check_room, finish_all
 
 logger = logging.getLogger(__name__)
 
@@ -60,8 +60,7 @@ class _Files:
             data = data[size:]
 
     def finish(self) -> None:
-        for writer, _ in self._packs:
-            writer.finish()
+        finish_all([writer for writer, _ in self._packs])
 
     def close(self) -> None:
         for writer, _ in self._packs:
@@ -80,7 +79,11 @@ class Refuge:
         self._core, self._origin, self._keys, self._relay = core, origin, keys, relay
         self._kept = kept
         self._pool = DaemonPool(_THREADS, "tidegraph-refuge")
-        self._graph_of = {x: g.id for g in core.graphs.values() for x in g.copies.sheltered}
+        self._graph_of: dict[int, int] = {}  # by pack
+        self._packs_of: dict[int, set[int]] = {}  # by graph
+        for g in core.graphs.values():
+            for pack in g.copies.sheltered:
+                self._expect(g.id, pack)
         self._readers: dict[int, Reader] = {}  # by pack
         self._waiting: dict[int, deque[KeepPack]] = {}  # by worker
         self._serving: Counter[int] = Counter()
@@ -94,10 +97,16 @@ class Refuge:
     def delete(self, packs: Sequence[int]) -> None:
         for pack in filter(self._graph_of.__contains__, packs):
             self._readers.pop(pack, None)
-            self._kept.remove(pack_name(self._graph_of.pop(pack), pack))
+            self._packs_of[graph := self._graph_of.pop(pack)].remove(pack)
+            self._kept.remove(pack_name(graph, pack))
 
     def remove(self, graph: int) -> None:
-        self.delete([pack for pack, owner in self._graph_of.items() if owner == graph])
+        self.delete(sorted(self._packs_of.get(graph, ())))
+        self._packs_of.pop(graph, None)
+
+    def _expect(self, graph: int, pack: int) -> None:
+        self._graph_of[pack] = graph
+        self._packs_of.setdefault(graph, set()).add(pack)
 
     def _start(self, errand: Coroutine[Any, Any, None]) -> None:
         self._errands.add(task := asyncio.create_task(errand))
@@ -150,8 +159,8 @@ class Refuge:
 
     async def _write(self, worker: int, batch: list[KeepPack]) -> set[int]:
         """Small packs share their trips to the worker and to the disk. Gives what they have."""
-        self._graph_of.update((x.pack, x.graph) for x in batch)
         for x in batch:
+            self._expect(x.graph, x.pack)
             self._kept.expect(pack_name(x.graph, x.pack))
         problems = []
         for folder in self._kept.folders():

@@ -64,6 +64,7 @@ class StoredBlobs:
         self._arriving: dict[tuple[int, bytes], _Blob] = {}  # by client and digest
         self._named_by: dict[_Key, set[GraphData]] = {}
         self._latest: dict[_User, set[bytes]] = {}
+        self._loose: dict[int, _Blob] = {}  # all but some of those that are whole and named
 
     @property
     def size(self) -> int:
@@ -90,6 +91,7 @@ class StoredBlobs:
                 self._named_by.pop(key, None)
             if blob := self._whole.get(key):
                 blob.kept_until = time.monotonic() + IDLE_SECONDS
+                self._loose[blob.data.id] = blob
 
     def lacking(self, graph: GraphData, client: int) -> list[bytes]:
         """What this client must send, since a power cut could take what another has just sent."""
@@ -123,6 +125,7 @@ class StoredBlobs:
         data = self._graphs.create_stored(entry.id, entry.owner, entry.user, self.spool_failed)
         blob = _Blob(data, entry.digest, time.monotonic() + seconds, {uploader_of(entry.id)})
         self._blobs[entry.id] = self._arriving[uploader_of(entry.id), entry.digest] = blob
+        self._loose[entry.id] = blob
         return data
 
     def added(self, part: BlobPiece) -> None:
@@ -158,6 +161,7 @@ class StoredBlobs:
 
     def discard(self, number: int) -> None:
         blob = self._blobs.pop(number)
+        self._loose.pop(number, None)
         del self._graphs.stored[number]
         self._note(Discarded(number))
         self._stop_awaiting(blob)
@@ -184,4 +188,10 @@ class StoredBlobs:
             self.discard(blob.data.id)
 
     def _idle(self) -> Iterable[_Blob]:
-        return [blob for blob in self._blobs.values() if blob.key not in self._named_by]
+        idle = []
+        for blob in list(self._loose.values()):
+            if blob.key not in self._named_by:
+                idle.append(blob)
+            elif self._whole.get(blob.key) is blob:  # until ``release``
+                del self._loose[blob.data.id]
+        return idle

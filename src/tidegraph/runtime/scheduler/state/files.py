@@ -207,6 +207,7 @@ def file_user_data(unfiled: Mapping[Path, Iterable[object]], epoch: int, steps: 
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             for payload in map(msgspec.msgpack.encode, messages):
                 file.write(frames.encode(steps, epoch, payload))
+    for path in unfiled:  # afterwards, so that thousands share the file system's commits
         sync_path(path)
 
 

@@ -70,11 +70,21 @@ class Writer:
                 self._write_block()
 
     def finish(self) -> None:
+        finish_all([self])
+
+    def flush(self) -> None:
         with self._lock:
             self._write_block()
+
+    def sync(self) -> None:
+        with self._lock:
             os.fsync(self._file)
+
+    def publish(self) -> Path:
+        """Gives the folder, which has yet to be synced."""
+        with self._lock:
             self._draft.rename(self._path)
-            sync_path(self._path.parent)
+        return self._path.parent
 
     def close(self) -> None:
         with self._lock:
@@ -93,6 +103,16 @@ class Writer:
             data = data[os.write(self._file, data) :]
         if not self._blocks % (_SYNC_BYTES // _BLOCK):
             os.fsync(self._file)
+
+
+def finish_all(writers: Sequence[Writer]) -> None:
+    """Each stage is done for all before the next, so that they share the file system's commits."""
+    for writer in writers:
+        writer.flush()
+    for writer in writers:
+        writer.sync()
+    for folder in {writer.publish() for writer in writers}:
+        sync_path(folder)
 
 
 def check_room(folder: Path, size: int) -> float:

@@ -209,6 +209,7 @@ class StateWriter(NoState):
         self._room = Room(self._path, core)
         self._unlogged: set[int] = set()  # graphs whose data there is no room for
         self._notices: list[Unsaved] = []  # of that, for the next step
+        self._unsaved: set[int] = set()  # all entries that are not ``whole``, and some that were not
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
@@ -230,6 +231,7 @@ class StateWriter(NoState):
 
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
+        self._unsaved.update(n for n, entry in self.ledger.graphs.items() if not entry.whole)
         if self._resumable:
             await self._disk.run(partial(self._mirror.adopt, self._path, self.ledger))
             self._next_log()
@@ -354,6 +356,7 @@ class StateWriter(NoState):
             logger.warning("no room in %s for the data of graph %d", self._root, graph.id)
         graph.whole = False
         self._unlogged.add(graph.id)
+        self._unsaved.add(graph.id)
         self._notices.append(Unsaved(graph.id))
 
     def obstacle(self, graph: int) -> str:
@@ -373,8 +376,11 @@ class StateWriter(NoState):
             self._snapshot.add_done_callback(lambda _: action())
 
     def shortage(self) -> str:
-        unsaved = {n for n, entry in self.ledger.graphs.items() if not entry.whole}
-        graphs = filter(None, map(self._graphs.get, self._core.graphs if unsaved else ()))
+        entries = filter(None, map(self.ledger.graphs.get, self._unsaved))
+        self._unsaved = unsaved = {entry.id for entry in entries if not entry.whole}
+        has_blobs = any(n in self._graphs.stored for n in unsaved)
+        known = self._core.graphs if has_blobs else self._core.graphs.keys() & unsaved
+        graphs = filter(None, map(self._graphs.get, known))
         living = (x for x in graphs if not unsaved.isdisjoint([x.id, *x.stored.values()]))
         if count := sum(not data.is_bare for data in living):
             return f"no room in {self._root} for {count} graphs, which a restart may fail"
@@ -608,6 +614,7 @@ class StateWriter(NoState):
             data, filed = self._graphs.find(n), sum(graph.filed.values())
             if data is None or data.broken:
                 graph.whole = False
+                self._unsaved.add(n)
                 graphs[n] = msgspec.structs.replace(graph, filed={})  # which are of no more use
             elif n in left_out and filed < graph.messages:
                 if graph.whole:

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import logging
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator
 from typing import Final
 
@@ -135,7 +135,7 @@ class Graphs:
         self._broke = broke
         self._graphs: dict[int, GraphData] = {}
         self.stored: dict[int, GraphData] = {}  # see ``sessions.stored``
-        self._by_client: Counter[int] = Counter()
+        self._by_client: dict[int, dict[int, None]] = {}
         self._draws: dict[str, OrderedDict[int, Draw]] = {}  # by user, and then by name
         self.get = self._graphs.get
 
@@ -146,7 +146,7 @@ class Graphs:
         failed = functools.partial(self.spool_failed, graph)
         data = GraphData(graph, tasks, owner, user, lambda: Spool(self._disk, failed))
         self._graphs[data.id] = data
-        self._by_client[client_of(data.id)] += 1
+        self._by_client.setdefault(client_of(graph), {})[graph] = None
         if self.folders is not None:
             self.folders.expect(data.id)
         return data
@@ -169,7 +169,12 @@ class Graphs:
     def forget(self, graph: int) -> None:
         """Its files close once the last delivery from them is over."""
         if self._graphs.pop(graph, None) is not None:
-            self._by_client -= Counter([client_of(graph)])
+            del (others := self._by_client[client_of(graph)])[graph]
+            if not others:
+                del self._by_client[client_of(graph)]
+
+    def submitted_by(self, client: int) -> list[int]:
+        return list(self._by_client.get(client, ()))
 
     def has_any_of(self, client: int) -> bool:
         return client in self._by_client
