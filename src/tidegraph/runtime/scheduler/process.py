@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import os
 import signal
 import socket
+import sys
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -61,6 +63,7 @@ from tidegraph.runtime.scheduler.state.roll_call import RollCall
 logger = logging.getLogger(__name__)
 
 _FAREWELL_SECONDS = 0.02  # for the last frames to reach the kernel
+_SWITCH_SECONDS = 0.0005  # a sync's thread waits so long for the GIL, after each of its 20 calls
 
 
 def run(config: SchedulerConfig, services: Sequence[Service]) -> None:
@@ -70,11 +73,14 @@ def run(config: SchedulerConfig, services: Sequence[Service]) -> None:
 
 @contextlib.asynccontextmanager
 async def scheduler(
-    config: SchedulerConfig, services: Sequence[Service] = ()
+    config: SchedulerConfig,
+    services: Sequence[Service] = (),
+    before_loading: Callable[[], None] = lambda: None,
 ) -> AsyncIterator[Driver]:
     """A scheduler on the running loop. It leaves signals and the heap alone."""
     async with contextlib.AsyncExitStack() as stack:
         previous, state_folder = await _take_over(config, stack)
+        before_loading()
         found = await relocation.locate(config.cluster_file, config.state_dir)
         sock = stack.enter_context(_listen(config, None if found.is_copy else previous))
         claimed = state_folder.latest() if state_folder else None
@@ -266,7 +272,8 @@ async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:
     while True:
         # An old state would give out names that have been used, so nothing of it can be kept.
         with contextlib.suppress(Outdated, *[Forestalled] * config.standby):
-            async with scheduler(config, [_owning_the_process, *services]) as driver:
+            # Collections would take most of the time that a large state takes to load.
+            async with scheduler(config, [_owning_the_process, *services], gc.disable) as driver:
                 await driver.stopped
             return
 
@@ -276,6 +283,7 @@ async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, driver.stop)
     heap.map_large_blocks()
+    sys.setswitchinterval(_SWITCH_SECONDS)
     collector = asyncio.create_task(heap.collect_when_cheap(driver.weigh))
     try:
         yield

@@ -67,6 +67,9 @@ _HUNG_SECONDS: Final = 30.0  # a sync that takes longer is no reason for a clien
 _CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
 _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
+_QUIET_REPLAY_SECONDS: Final = 1.0  # or this long, once there is little else to do
+_QUIET_SHARE: Final = 0.1  # of the time since the last tick, in steps
+_SNAPSHOT_PRICE: Final = 4  # seconds that such a snapshot may take for each that it spares
 _LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
 _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
 _LEAST_LOG_BYTES: Final = 1 << 20  # or is longer than this, and than the room that is left
@@ -194,7 +197,7 @@ class StateWriter(NoState):
         self._fail = fail
         self._marks = Marks(cluster_file, cluster, mirror)
         self._loop = asyncio.get_running_loop()
-        self._disk = DaemonPool(1, "state-sync", linger=0.05)  # one thread, which keeps the order
+        self._disk = DaemonPool(1, "state-sync", linger=2.0)  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
         self._closed = False
 
@@ -214,7 +217,8 @@ class StateWriter(NoState):
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
         self._snapshot_at = self._retry_at = self._return_at = self._overflow_at = 0.0
-        self._replay_seconds = 0.0
+        self._replay_seconds = self._snapshot_seconds = 0.0
+        self._ticked = time.monotonic(), 0.0  # with the seconds to replay at that time
         self._step_began = time.monotonic()
 
         self._steps = self._synced = self.ledger.steps[self._epoch] = 0
@@ -537,6 +541,9 @@ class StateWriter(NoState):
         self._folder.news = hearing.news_of(self._core)
         self._tell_impatient()
         now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
+        (since, before), self._ticked = self._ticked, (now, self._replay_seconds)
+        is_quiet = self._replay_seconds - before < _QUIET_SHARE * (now - since)
+        worthwhile = max(_QUIET_REPLAY_SECONDS, self._snapshot_seconds / _SNAPSHOT_PRICE)
         if self._snapshot is not None or self._closed:
             return
         if (now < self._retry_at or slow) and not self._moving:
@@ -545,6 +552,7 @@ class StateWriter(NoState):
             not self._resumable
             or len(self._logs) > 1
             or self._replay_seconds > _REPLAY_SECONDS
+            or (is_quiet and self._replay_seconds > worthwhile)
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
             or self._room.is_tight()
@@ -570,8 +578,8 @@ class StateWriter(NoState):
             else:
                 await self._save_here()
         finally:
-            self._snapshot = None
-            self._overflow_at = began + _OVERFLOW_PATIENCE * (time.monotonic() - began)
+            self._snapshot, self._snapshot_seconds = None, time.monotonic() - began
+            self._overflow_at = began + _OVERFLOW_PATIENCE * self._snapshot_seconds
             if self._moving:
                 self._loop.call_soon(self.tick)
 
