@@ -550,7 +550,7 @@ class Driver:
     def _misses_workers(self) -> bool:
         core = self.core
         has_lost = any(core.now < x.time + core.settings.lease for x in core.deaths.values())
-        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
+        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.awake.values())
 
     def _close_bequest(self, name: PackName) -> None:
         assert self._keeper is not None and self._bequests is not None
@@ -573,7 +573,8 @@ class Driver:
             heard = {number: w.heard for number, w in self.core.workers.items()}
             self.state.once_synced(partial(setattr, self, "_durably_heard", heard))
         self._dispatch(instructions)
-        self.turns.review()
+        self.jobs.may_end.update(self.core.settled)
+        self.turns.stepped()
         self.files.review()
 
     def _dispatch(self, instructions: list[SchedulerInstruction]) -> None:
@@ -614,7 +615,6 @@ class Driver:
             match instruction:
                 case ToClient() if instruction.client in clients:
                     clients[instruction.client].forward(instruction.messages)
-                    self.jobs.may_end.update(news.graph for news in instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
                 case DeleteFiles():
@@ -623,7 +623,6 @@ class Driver:
                     self.state.once_synced(partial(self._delete_packs, instruction))
                 case Shelve():
                     self._shelves.save(instruction)
-                    self.jobs.may_end.add(instruction.graph)
                 case Probe() if instruction.worker in workers:
                     workers[instruction.worker].probe()
                 case Dismiss() if instruction.worker in workers:

@@ -58,6 +58,6 @@ class Context:
     def free_disk(self) -> None:
         """End the graphs that are kept only for a retry. A detached one's data stays anyway."""
         self.stored.free_disk()
-        for g in self.core.graphs.values():
+        for g in self.core.awake.values():
             if g.setback.report and not g.submit.keep_seconds:
                 self.inbox.post(CancelRequested(g.id))

@@ -16,6 +16,7 @@ Each request is taken up once the scheduler's core has seen all that came before
 import asyncio
 import hashlib
 import math
+from collections.abc import Iterable
 from functools import partial
 from typing import Final
 
@@ -70,6 +71,7 @@ class Turns:
         self._queue = TurnQueue(lease)
         self._askers: dict[str, tuple[Party, int]] = {}  # who waits to hear, and their request
         self._bound: dict[str, Graph] = {}  # kept when the core drops one, to see how it ended
+        self._names: dict[int, str] = {}  # of those, by graph
         self._writers: dict[int, Writer] = {}  # the workers that have sessions
         self._vigils: dict[Writer, asyncio.Task[None]] = {}
         self._unattended: set[str] = (
@@ -216,18 +218,29 @@ class Turns:
         if is_used or not (turn and turn.is_held and turn.entry.client == client):
             data.late = True
         elif graph is not None:
-            self._bound[name] = graph
+            self._bound[name], self._names[graph.id] = graph, name
             self._queue.graph_began(name)
             self._carry_out()
 
-    def review(self) -> None:
+    def stepped(self) -> None:
         """After each step, so that no run of a finished graph is assigned that is not late."""
-        for name, g in list(self._bound.items()):
-            turn = self._queue.turns[name]
+        core, names = self._core, self._names
+        if len(names) <= len(core.awake):
+            self.review()
+        else:  # the rest are dormant, and have not changed
+            self._review(names[n] for n in sorted(names.keys() & {*core.awake, *core.settled}))
+
+    def review(self) -> None:
+        self._review(self._bound)
+
+    def _review(self, names: Iterable[str]) -> None:
+        for name in list(names):
+            turn, g = self._queue.turns[name], self._bound[name]
             if self._is_gone(g) or not (turn.is_wanted or _is_unfinished(g)):
                 if (data := self._graphs.get(g.id)) is not None:
                     data.late = g.setback.report is None
-                self._survey(name, self._bound.pop(name))
+                del self._bound[name], self._names[g.id]
+                self._survey(name, g)
                 self._queue.graph_ended(name, may_yet_write=self._may_yet_write(turn.entry, g))
         self._carry_out()
 
@@ -281,10 +294,9 @@ class Turns:
         self._carry_out()
 
     def runs_cancelled(self, graph: int, worker: int) -> None:
-        for name, g in self._bound.items():
-            if g.id == graph and worker in self._writers:
-                risk = self._queue.turns[name].entry.exposure.of_runs
-                self._queue.taken_from(name, self._writers[worker], risk)
+        if (name := self._names.get(graph)) and worker in self._writers:
+            risk = self._queue.turns[name].entry.exposure.of_runs
+            self._queue.taken_from(name, self._writers[worker], risk)
 
     def worker_left(self, number: int, probe: Probe, *, is_dead: bool) -> None:
         """This closes the probe."""
@@ -326,7 +338,7 @@ class Turns:
                 self._answer(*asker, self._view(entry))
 
     def _end_overtaken(self, granted: TurnEntry) -> None:
-        for g in [g for g in self._core.graphs.values() if g.setback.report]:
+        for g in [g for g in self._core.awake.values() if g.setback.report]:
             own = data.description if (data := self._graphs.get(g.id)) else None
             targets = own.targets if own and own.turn != granted.name else None
             if targets and targets.meets(granted.targets):
