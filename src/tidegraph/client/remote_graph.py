@@ -7,7 +7,7 @@ import asyncio
 import logging
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final, Self
 
 from tidegraph.client import replaced_data
@@ -49,6 +49,7 @@ _BEHIND: Final = (
 _QUIET_TICKS: Final = 3
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 2.0
 _WATCH_SECONDS: Final = 1.0
+_WATCHED_AT_ONCE: Final = 100
 _CONFIRM_SECONDS: Final = 0.1
 _MOST_SHELF_FAILURES: Final = 12
 _MOST_NOTICES: Final = 10_000
@@ -423,15 +424,25 @@ class RemoteGraph:
         self._request += 1
         self.session.send(Locate(self.graph, self._request))
 
+    def _spacings(self) -> Iterator[int]:
+        """Periods between questions. Among thousands of jobs, the older are asked about less."""
+        spacing = 1
+        while True:
+            yield spacing
+            spacing = min(2 * spacing, 1 + len(self.session.graphs) // _WATCHED_AT_ONCE)
+
     async def _watch(self) -> None:
         """Only the latest client to attach hears of a graph's end, so the others must ask.
 
         Attaching starts the uploads again from the first, so it must not be done needlessly.
         """
-        while True:
-            await asyncio.sleep(_WATCH_SECONDS)
-            if self.settled.is_set():
-                return
+        for spacing in self._spacings():
+            for _ in range(spacing):
+                await asyncio.sleep(_WATCH_SECONDS)
+                if self.settled.is_set():
+                    return
+                if self._displaced:
+                    break
             view = (await self.session.ask(AskProgress, self.graph)).result
             if not isinstance(view, GraphView):
                 self.fail(GraphLost(f"job {self.id} was cancelled elsewhere, or has expired"))
@@ -444,10 +455,10 @@ class RemoteGraph:
     async def _watch_needs(self) -> None:
         """Warn whenever tasks begin to wait for resources or folders that no worker has."""
         told: list[dict[str, float]] = []
-        view, has_lacked = None, False
+        view, has_lacked, spacings = None, False, self._spacings()
         while self.session.graphs.get(self.graph) is self:
             idle = getattr(view, "state", "") == "done"  # persisted, so a loss may wake it
-            await asyncio.sleep(_WATCH_SECONDS * (30 if idle else 1))
+            await asyncio.sleep(_WATCH_SECONDS * next(spacings) * (30 if idle else 1))
             view = (await self.session.ask(AskProgress, self.graph)).result
             unmet = view.unmet_needs if isinstance(view, GraphView) else []
             self.notices.extend(unmet_need(self.graph, self.id, x) for x in unmet if x not in told)

@@ -212,7 +212,9 @@ class StateWriter(NoState):
         self._room = Room(self._path, core)
         self._unlogged: set[int] = set()  # graphs whose data there is no room for
         self._notices: list[Unsaved] = []  # of that, for the next step
-        self._unsaved: set[int] = set()  # all entries that are not ``whole``, and some that were not
+        self._unsaved: set[int] = (
+            set()
+        )  # all entries that are not ``whole``, and some that were not
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
