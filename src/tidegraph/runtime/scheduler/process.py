@@ -209,7 +209,7 @@ def _recover(
         if marks.outdates(marks.in_mirror(), state.ledger):
             roll.before_dropping_steps()
         lacking = kept_lacking(state.core, folder.path)
-        lacking += [name for name in filed_data(state.ledger) if not (state.path / name).exists()]
+        lacking += [x for x in filed_data(state.ledger) if not os.path.exists(f"{state.path}/{x}")]
         roll.before_resuming(stakes.detached_jobs(state.core), lacking)
         logger.info(
             "resuming %d graphs and %d workers, which took %.1f s to read from %s",

@@ -119,7 +119,11 @@ def make_spare(state: Path, number: int) -> None:
 
 
 def user_data_path(state: Path, graph: int, snapshot: int) -> Path:
-    return state / f"user-data-{graph}-{snapshot}"
+    return state / _user_data_name(graph, snapshot)
+
+
+def _user_data_name(graph: int, snapshot: int) -> str:
+    return f"user-data-{graph}-{snapshot}"
 
 
 def numbers(state: Path, kind: str) -> list[int]:
@@ -224,7 +228,7 @@ def logged_data(state: Path, ledger: Ledger, logs: list[LogFile]) -> dict[int, l
 def filed_data(ledger: Ledger) -> dict[str, int]:
     """The files that a restart reads, and how many messages each has."""
     return {
-        user_data_path(Path(), graph.id, number).name: count
+        _user_data_name(graph.id, number): count
         for graph in ledger.graphs.values()
         if graph.whole
         for number, count in graph.filed.items()

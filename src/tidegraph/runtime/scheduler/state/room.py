@@ -97,13 +97,16 @@ class Room:
         return self._margin if total <= _SMALL_BYTES else 0
 
     def too_large(
-        self, sizes: Mapping[int, int], entries: Mapping[int, GraphEntry], vital: set[int]
+        self,
+        sizes: Mapping[int, int],
+        entries: Mapping[int, GraphEntry],
+        find_vital: Callable[[], set[int]],
     ) -> set[int]:
         """Of graphs that have so many bytes in all, those that a snapshot must leave out."""
         if sum(sizes.values()) <= (left := self.look()):
             return set()
         needs = {n: max(size - self._on_disk(entries[n]), 0) for n, size in sizes.items()}
-        left_out = set()
+        vital, left_out = find_vital(), set()
         for graph in sorted(needs, key=lambda n: (n not in vital, not entries[n].whole, needs[n])):
             if graph in vital or needs[graph] <= left + self._margin_for(sizes[graph]):
                 left -= needs[graph]

@@ -614,7 +614,7 @@ class StateWriter(NoState):
         state, number = self._path, self._number
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
         graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
-        left_out = self._room.too_large(self._sizes(), graphs, self._vital())
+        left_out = self._room.too_large(self._sizes(), graphs, self._vital)
         overflowing = self._may_overflow(left_out)
         left_out -= overflowing
         # A notice that has yet to be logged must still be true when it is.
@@ -640,7 +640,7 @@ class StateWriter(NoState):
         ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
-        needed = [files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed]
+        needed = (files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed)
         chore = partial(files.file_user_data, unfiled, self._epoch, self._steps)
         child = snapshots.start((self._core, ledger), draft, chore, spools)
 
@@ -780,8 +780,8 @@ class StateWriter(NoState):
         self._loop.call_soon(self.tick)
 
     async def _consider_moving(self) -> None:
-        sizes, graphs = self._sizes(), self.ledger.graphs
         if self._mirror.stands_in:
+            sizes = self._sizes()
             jobs = self._with_sources(stakes.detached_jobs(self._core))
             needed = sum(sizes.get(n, 0) for n in (jobs if jobs or self.lapse else sizes))
             if await self._slow.run(partial(self._prepare_return, 2 * needed)):
@@ -789,7 +789,8 @@ class StateWriter(NoState):
             elif jobs:
                 self._return_at = time.monotonic() + _SHORTAGE_SECONDS
         elif self._is_mirrored():
-            left_out = self._room.too_large(sizes, graphs, self._vital())
+            sizes, graphs = self._sizes(), self.ledger.graphs
+            left_out = self._room.too_large(sizes, graphs, self._vital)
             unfiled = [n for n in left_out if sum(graphs[n].filed.values()) < graphs[n].messages]
             if unfiled:
                 self._moves_for_room(min(sizes[n] for n in unfiled))
