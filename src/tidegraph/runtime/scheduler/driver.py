@@ -291,7 +291,8 @@ class Driver:
                 self.logged.save_names(message.graph, message.blob, message.data)
             elif isinstance(message, BlobPiece):
                 self.stored.added(message)
-            await self.disk.keep_up()
+            if self.disk.is_behind() or self.disk.failure:
+                await self.disk.keep_up()
         await self.disk.keep_up(fully=True)
         for entry in stored:
             if not entry.whole:

@@ -284,7 +284,7 @@ async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
         asyncio.get_running_loop().add_signal_handler(number, driver.stop)
     heap.map_large_blocks()
     sys.setswitchinterval(_SWITCH_SECONDS)
-    collector = asyncio.create_task(heap.collect_when_cheap(driver.weigh))
+    collector = asyncio.create_task(heap.collect_when_cheap(driver.weigh, driver.core.graphs))
     try:
         yield
     finally:
