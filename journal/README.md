@@ -43,12 +43,14 @@ N for needless failures, and K for what had been written down as a limit.
 - [Two million tasks on the client](large-graphs.md)
 - [Running Dask's own tests, and what they changed](dask-compatibility.md)
 - [Building rechunks and shuffles as exchanges](exchange-rewrites.md)
+- [One split for several small chunks](joined-splits.md)
 - [Going on after a failure](going-on-after-a-failure.md)
 - [Published datasets](published-datasets.md)
 - [Several cores for a task](several-cores.md)
 - [Huge pages, and what an executor keeps](huge-pages.md)
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
+- [Cones: one task for the work on a few chunks](cones.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
 - [Exact shortcuts in means, groups and quantiles](shortcuts.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
@@ -123,6 +125,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Keeping slots: why a graph got less than its share](keeping-slots.md)
+- [Side slots: where a small graph's slowest seconds went](side-slots.md)
 - [Why chaos missed its bound](why-chaos-missed-its-bound.md)
 - [Admitting graphs by the room that they need](room.md)
 - [Pinning a graph with `resources=`](pinned-graphs.md)
@@ -132,9 +135,11 @@ N for needless failures, and K for what had been written down as a limit.
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Fewer new pages: segments, the heap, splits and spill files](pages-of-values.md)
+- [Tiles: a task's calls, on a part of the chunk at a time](tiles.md)
 - [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Large values move in threads, outside TLS](sealed-transfers.md)
+- [Compressing on slow links](packed-transfers.md)
 - [Peak memory, and moving large data once](memory.md)
 - [What to spill, and how far to load ahead](what-to-spill.md)
 - [Subprocesses and tmpfs count as memory](memory-outside-the-executor.md)

@@ -27,7 +27,15 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
+from tidegraph.protocol.views import (
+    Capacity,
+    ClusterView,
+    DatasetView,
+    GraphView,
+    InputView,
+    Stops,
+    TaskView,
+)
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -157,7 +165,7 @@ class Mounts(Record):
 class OthersMounts(Record):
     """A worker that lacks any of these takes no task. It precedes the first ``Assign``."""
 
-    views: list[dict[str, str]]
+    views: list[dict[str, str]]  # the first has the network's storage that most have at each place
 
 
 class WorkerVersions(Record):
@@ -288,6 +296,7 @@ class Look(Record):
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
     names: bytes = b""  # what its executor said
+    storage: str = ""  # that witnesses are to have mounted there: see ``worker.rival_mounts``
 
 
 class CacheWrites(Record):
@@ -466,6 +475,10 @@ class AskProgress(Query):
     """Answered with a ``GraphView``."""
 
     graph: int
+
+
+class AskCapacity(Query):
+    """Answered with a ``Capacity``."""
 
 
 class AskSaved(Query):
@@ -694,6 +707,7 @@ class Answer(Record):
     request: int
     result: (
         StatusReport
+        | Capacity
         | GraphView
         | TaskView
         | KeyBlobs
@@ -774,6 +788,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
+    | AskCapacity
     | AskStopping
     | AskSaved
     | AskStored

@@ -44,12 +44,14 @@ from tidegraph.values import (
     definitions,
     frames,
     generic_models,
+    library_paths,
     lossy_pickles,
     makers,
     moved,
     nans,
     origins,
     own_definitions,
+    own_records,
     randomness,
     scripts,
     sentinels,
@@ -149,6 +151,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return place.__reduce__()
         if not self.redefines_classes and own_definitions.is_marker(obj):
             return own_definitions.reduce_marker(obj)
+        if (reduced := own_records.reduce(obj)) is not NotImplemented:
+            return reduced
         if issubclass(type(obj), types.ModuleType) and stray_modules.is_stray(obj):
             self._strays[id(vars(obj))] = obj
             return stray_modules.reduce_stray(obj)
@@ -193,7 +197,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is types.TracebackType:
             return causes.reduce_traceback(obj)
         if type(obj) is types.CodeType:
-            return with_own_names(*self.dispatch_table[types.CodeType](obj))
+            reduced = with_own_names(*self.dispatch_table[types.CodeType](obj))
+            return reduced if self.names_sentinels else library_paths.in_code(obj, *reduced)
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:
                 return reduced
@@ -211,6 +216,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is not NotImplemented and type(obj) is types.FunctionType:
             if not self.names_sentinels:
                 name_globals_apart(reduced[2][1])
+                library_paths.in_globals(reduced[1][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
             shared = own_definitions.shared_with(obj) if self.refers else {}
             if shared.keys() - self.referred.keys():
@@ -367,6 +373,8 @@ def encode(
     if referred is None:
         return _pickle(value, origin_of, EqualStringsAsOne, extra)
     while True:
+        if not callable(value):  # arguments, which may hold those tables as well
+            referred = {k: x._replace(is_input=True) for k, x in referred.items()}
         try:
             return _pickle(value, origin_of, _with_stand_ins(pickler, _Referring), extra, referred)
         except _MetShared as met:
