@@ -107,6 +107,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [Rebuilding the scheduler around a plan](rebuilt-scheduler.md)
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
+- [Thousands of jobs, outside the core](thousands-of-jobs.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [Parcels: a design, not yet built](parcels.md)
 - [A second process for a large cluster's sockets](switchboard.md)

@@ -31,7 +31,7 @@ class StorageMirror(NoMirror):
     def __init__(self, inner: Mirror) -> None:
         self._inner = inner
         self.root, self.path = inner.root, inner.path
-        self._pool = DaemonPool(_THREADS, "state-mirror")
+        self._pool = DaemonPool(_THREADS, "state-mirror", linger=2.0)
         self._lock = threading.Lock()
         self._overdue: Future[None] | None = None  # ends once the failure has been recorded
         self._unsynced = 0
