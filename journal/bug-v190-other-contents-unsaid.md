@@ -46,3 +46,5 @@ A second loss forgets that an added-to file is in doubt. That could be mended by
 
 Other bytes now raise whether or not the rerun had found the file missing, and also if it is added to. An access time clears a file only on a machine's own disk that is not mounted `noatime`. An unclosed file that was read must begin with the same bytes. So on shared storage a killed loop of `cdo` fails unless it keeps its files.
 What remains is a reader with `O_NOATIME`, and a file not yet seen to be closed on a disk without those times. Both would need every killed `cdo` refused on every disk.
+
+**inotify was tried** for both, in a small spike. It does report a read with `O_NOATIME`. But its events name no process and equal ones merge, so the run's own open and another's came as one. It also sees nothing of other machines, or after the recorder's death. And it reports a close at once, but a crash closes files too.

@@ -10,7 +10,7 @@ The rule is core/files/repeating.py; reasons are in journal/when-a-writer-runs-a
 - T311's and T313's rests: see their files. T313 has not met a real NFS, and could compare the mounts of `--shared` folders too.
 - V190's rest: an O_NOATIME reader; a file not yet seen closed (0.5 s) on a disk with no access times.
 - K401: appends 0.7 ms against 0.09 (not within 3x); temporary files still wait; filling one missing cache file is serial, and fails after 2 minutes with no fault. Idea: let the second writer write a draft, and drop it if the bytes are the same.
-- N605 (regression, loud): stage, load, clean + one death. Idea: pin the destroyer's inputs while they are needed.
+- N605's rest (regression, loud): stage, load, clean + a death before the cut that it is owed.
 - N607's rest (regression, loud): a library that reads a large old output before replacing it (GDAL).
 
 ### Leads, not listed and not reproduced (could be silent)
@@ -100,7 +100,6 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 - N230 is wider: after a doubtful sort, to_parquet, float sums and groupby without sort=True raise. The cure is fewer doubts. `arrow_tokens.keeping()` + `computed_text.forget` is exact (used for `categorize`), and could serve `unique`, `drop_duplicates`, `nlargest`, at the price of digesting sliced text.
 
 ### Leads, by reading only
-- A doubtful frame that is carried into a task, or sorted there, is not guarded: `partition_ends` acts only in the client. Nor is a task's own persist named serially.
 - `errands` needs the context. Zarr's opt-in FusedCodecPipeline writes from a pool without it. A task that runs `to_zarr` on Dask's threaded scheduler and fails leaves its other threads to begin new writes.
 - Ctrl-C that comes just as Zarr's untimed wait begins is raised only when that write ends. It is safe, and is so without Tidegraph too.
 - J415's kin: xarray's eager steps (`where(drop=True)`, `sortby`, lazy times in `to_zarr`) compute a marked step and return something lazy. J521's kin: dask-expr pushes `partitions`, `head` and projections through a marked `map_partitions`, which makes a copy under another name. `whole_marks` acts only while a client is open.

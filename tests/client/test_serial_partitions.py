@@ -20,6 +20,7 @@ import xarray as xr
 from dask._expr import Expr
 from dask.graph_manipulation import bind
 
+from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
 from tidegraph import GraphError
@@ -361,3 +362,16 @@ def test_a_grouped_bag_can_be_bound(client, tmp_path, method, omits):
     bag, first = db.range(40, 5), dask.delayed((tmp_path / "divisor").write_text)("3")
     bound = bind(bag.groupby(remainder, shuffle=method), first, omit=bag if omits else None)
     assert dict(bound.compute()) == {key: list(range(key, 40, 3)) for key in range(3)}
+
+
+@open_bug("V715: a copy of sliced text has another name, and no task's own frame is judged")
+def test_nor_does_a_tasks_own_sort_end_them_elsewhere(client):
+    def lengths(table):
+        parts = dd.from_pandas(table, 6).set_index("a").map_partitions(len)
+        return parts.compute(scheduler="sync").tolist()
+
+    numbers = np.random.default_rng(0).random(4000)
+    text = pd.array(numbers.astype(str), "string[pyarrow]")
+    table = pd.DataFrame({"a": numbers, "s": text}).iloc[100:3000]
+    future = client.submit(lengths, table)
+    expect(future.exception() or future.result() == lengths(table), "they end elsewhere")

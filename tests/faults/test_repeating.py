@@ -425,7 +425,7 @@ def test_nor_does_it_leave_two_of_a_random_name_unsaid(rig, diary):
         recomputed(rig, diary, lambda: (out / f"part-{os.urandom(4).hex()}").write_text("1"))
 
 
-def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
+def load_and_clear_away(rig, diary, is_last, clear=Path.unlink, then=bool):
     def stage():
         (out / "day").write_text("1")
         return out
@@ -446,6 +446,7 @@ def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
     rig.start(1)
     job = rig.client.submit(graph, "b")
     eventually(diary.runs, PATIENCE)
+    then()
     rig.workers[0].kill()
     rig.add_worker()
     diary.open("open")
@@ -465,7 +466,17 @@ def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, dia
 
 
 @pytest.mark.slow
-@open_bug("N605: nothing stages the files again, or keeps what was read from them")
+@pytest.mark.parametrize("is_last", [False, True])
+def test_so_what_it_has_read_is_copied(rig, diary, is_last):
+    def await_a_copy():
+        rig.add_worker()
+        eventually(lambda: rig.client.status().cluster.counters.get("cuts made safe"), PATIENCE)
+
+    assert load_and_clear_away(rig, diary, is_last, then=await_a_copy) == 1 << 20
+
+
+@pytest.mark.slow
+@open_bug("N605: nothing stages the files again, if what was read from them has no copy")
 def test_nor_need_it_fail(rig, diary):
     expect((found := load_and_clear_away(rig, diary, False)) == 1 << 20, found)
 

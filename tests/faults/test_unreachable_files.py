@@ -5,6 +5,7 @@ import ctypes
 import glob
 import importlib
 import os
+import shutil
 import subprocess
 import sys
 import uuid
@@ -211,6 +212,17 @@ def test_nor_is_a_disk_for_which_the_worker_has_no_folder(rig, monkeypatch):
     with pytest.raises(Exception, match=f"lacks the mount {data}"):
         run(rig.client, lambda: glob.glob(f"{data}/days/*"))
     assert not run(rig.client, (data / "optional").exists)
+
+
+def test_nor_is_a_top_folder_that_the_worker_lacks(rig, monkeypatch):
+    monkeypatch.setattr(own_disks, "_ROOT", str(root := rig.folder / "root"))
+    (root / "opt/cuda").mkdir(parents=True), (root / "scratch").mkdir()
+    as_a_file_server(rig, monkeypatch, data := fill(root / "data"), "plain")
+    shutil.rmtree(root)
+    rig.start(1)
+    with pytest.raises(Exception, match=f"lacks the mount {data}"):
+        run(rig.client, lambda: glob.glob(f"{data}/days/*"))
+    assert not any(run(rig.client, (root / x).exists) for x in ("opt/cuda", "scratch"))
 
 
 @open_bug("T240: the graph names no other folder of the script's machine")

@@ -11,11 +11,14 @@ from pathlib import Path
 from typing import Final
 
 from tidegraph.filesystem import views
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.usercode.environment import AND_MORE, Disk
 from tidegraph.usercode.sources import Version, version_of
 
 _EXPORTS: Final = "/var/lib/nfs/etab"  # what an NFS server is serving
 _SOFTWARE: Final = re.compile(r"/(opt|var|nix)(/|$)")  # where libraries try for optional parts
+_ROOT: Final = "/"
+_SYSTEMS: Final = re.compile(r"s?bin|lib(\d+|x32)?|usr|etc|boot|efi|opt|var|nix|snap|tmp|run|\..*")
 _MOST_NAMES: Final = 500
 
 
@@ -25,7 +28,23 @@ def describe(view: views.View, cwd: str) -> tuple[Disk, ...]:
     kinds |= {x: "disk" for x in sorted(views.disks(view)) if not _SOFTWARE.match(x)}
     kinds |= dict.fromkeys(_exported(version_of(_EXPORTS)), "served")
     own = (x for x in kinds if x.isprintable() and views.is_local(view, x))
-    return _listed(tuple((x, kinds[x], version_of(x)) for x in own))
+    disks = _listed(tuple((x, kinds[x], version_of(x)) for x in own))
+    tops = _tops(_ROOT, version_of(_ROOT)) if views.is_local(view, _ROOT) else ()
+    named = [f"{x}/" for x in kinds]  # whose names say more
+    return *(x for x in tops if not any(y.startswith(f"{x.folder}/") for y in named)), *disks
+
+
+@functools.lru_cache(1)
+def _tops(root: str, _version: Version) -> tuple[Disk, ...]:
+    """The root's own folders, other than the system's and those that are empty."""
+    mounted, found = {mount.point for mount in mount_table()}, []
+    with contextlib.suppress(OSError), os.scandir(root) as entries:
+        for top in entries:
+            if top.path.isprintable() and not (top.path in mounted or _SYSTEMS.fullmatch(top.name)):
+                with contextlib.suppress(OSError):
+                    if top.is_dir(follow_symlinks=False) and os.listdir(top):
+                        found.append(Disk(top.path, (AND_MORE,), "top"))
+    return tuple(found)
 
 
 @functools.lru_cache(1)

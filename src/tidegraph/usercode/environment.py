@@ -74,7 +74,9 @@ class Disk(NamedTuple):
 
     folder: str
     names: tuple[bytes, ...]  # at its top, or only ``AND_MORE``
-    kind: str  # "served" by NFS, a "disk" that is not, or a "folder": the working one, or home
+    kind: (
+        str  # "served" by NFS, a "disk", a "top" of the root, or the working or home "folder"
+    )
 
 
 class Logs(msgspec.Struct, array_like=True, frozen=True):

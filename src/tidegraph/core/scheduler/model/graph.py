@@ -154,6 +154,7 @@ class Attempts:
     writers: dict[int, FilesChanged] = field(default_factory=dict)  # until their results come
     has_written: bool = False  # there has been one of those
     has_destroyed: bool = False  # see ``FileDestroyed``
+    destroyers: int = 0  # times since then that a run may have taken away what others had read
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
     def wait_anew_for_packs(self) -> None:

@@ -152,6 +152,7 @@ class Cuts:
     spent: int = 0
     too_costly: bool = False  # the last one considered cost more than all the work could pay for
     losses: int = 0  # ``Tally.losses`` when the newest was taken
+    destroyers: int = 0  # and likewise ``Attempts.destroyers``
     frontier: int = 0  # the values that unfinished tasks read, at the last look
     mended: int = 0  # and when their backups were last replaced
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky

@@ -68,12 +68,14 @@ def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
 
 def on_file_destroyed(_: Cluster, g: Graph, __: FileDestroyed) -> None:
     g.attempts.has_destroyed = True
+    g.attempts.destroyers += 1
 
 
 def _keep_writers_results(g: Graph, tasks: list[int]) -> None:
     """So that they need not run again. Large ones would fill the cluster, if undoing will do."""
     for task in [x for x in tasks if x in g.attempts.writers]:
         is_final = g.attempts.writers.pop(task).is_final
+        g.attempts.destroyers += is_final and g.attempts.has_destroyed
         if g.holder[task] != NO_WORKER and task not in g.lending.dropped:
             g.attempts.losable_writes = True
             if is_final or g.size[task] <= RECEIPT_BYTES:

@@ -59,7 +59,7 @@ def lacked_disks(
     is_far = bool(ours and theirs) and views.kernel_of(ours) != views.kernel_of(theirs)
     is_apart = is_far and all(x.kind != "served" for x in client.disks)  # as a laptop is
     for folder, names, kind in client.disks:
-        if kind == "folder" and views.is_local(ours, folder):
+        if kind == "top" or (kind == "folder" and views.is_local(ours, folder)):
             if views.is_elsewhere(ours, theirs) and not os.path.lexists(folder):
                 lacked[folder] = set(names)
         elif kind == "folder":  # we have a network's storage there, and the client its own disk

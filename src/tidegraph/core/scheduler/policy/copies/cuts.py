@@ -7,6 +7,8 @@ are copied, and are kept after their readers finish. Recomputation stops there.
 
 **When.** A loss undoes half the work since the last cut, on average. So the longer that work has
 gone uninsured, the larger the share of it that is worth spending: Young and Daly's rule.
+Once a task has destroyed files, what was read from them may not come again. So the whole frontier
+is then copied at any cost, if it fits.
 
 **What.** Small values are all copied. A large one is left out if it is cheaper to remake, allowing
 for how unlikely its loss is. The safe values that it would be remade from go in instead.
@@ -193,7 +195,9 @@ def _consider(s: Cluster, g: Graph) -> None:
     intact = cuts.held and cuts.held[-1].safe and cuts.losses == g.tally.losses
     stake = work - cuts.held[-1].work if intact else work
     awaited = cuts.held and not cuts.held[-1].safe and cuts.losses == g.tally.losses
-    if not stake or (awaited and s.now < cuts.taken_at + tuning.SILENT_TICKS * s.tick_seconds):
+    is_owed = cuts.destroyers != g.attempts.destroyers
+    is_early = awaited and s.now < cuts.taken_at + tuning.SILENT_TICKS * s.tick_seconds
+    if is_early or not (stake or is_owed):
         return
     # A cut that storage did not take goes to other workers next time, and the other way round.
     storing = s.settings.storage and not (awaited and cuts.held[-1].stored)
@@ -213,7 +217,8 @@ def _consider(s: Cluster, g: Graph) -> None:
     s.budget -= len(g.state) // 4000 + len(tasks) // 100
     count = 1 if storing or len(s.accepting) < tuning.WAVE_WORKERS else 2
     left_out = 0
-    if g.profile.bulky:
+    is_owed = is_owed and (1 + count) * int(view(g.size).take(tasks).sum()) <= _room(s)
+    if g.profile.bulky and not is_owed:
         tasks, left_out = _worth_copying(s, g, tasks, count, interval, storing)
     elif 2 * count * price(g, tasks).sum() > most * work:
         count = 1
@@ -225,7 +230,7 @@ def _consider(s: Cluster, g: Graph) -> None:
     cost = int((lacking * price(g, tasks)).sum())
     cost += orders * (300 + tuning.ORDER_MICROS_PER_SLOT * s.slots)
     cuts.too_costly = cost > most * work
-    if cost > budget:
+    if cost > budget and not is_owed:
         s.counters["cuts not worth their cost"] += 1
         return
     if not (len(new) or (cuts.held and (len(tasks) or not left_out))):
@@ -234,6 +239,7 @@ def _consider(s: Cluster, g: Graph) -> None:
     s.counters["cuts taken"] += 1
     cuts.taken, cuts.taken_at, cuts.losses = cuts.taken + 1, s.now, g.tally.losses
     cuts.spent += cost
+    cuts.destroyers = g.attempts.destroyers if is_owed else cuts.destroyers
     size = int(view(g.size).take(tasks).sum()) + tuning.VALUE_BYTES * len(tasks)
     members = array("i", tasks.astype("i4").tobytes())
     cuts.turn += not storing and 2 * len(new) > len(tasks)
