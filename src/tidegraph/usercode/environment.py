@@ -74,9 +74,7 @@ class Disk(NamedTuple):
 
     folder: str
     names: tuple[bytes, ...]  # at its top, or only ``AND_MORE``
-    kind: (
-        str  # "served" by NFS, a "disk", a "top" of the root, or the working or home "folder"
-    )
+    kind: str  # "served" by NFS, a "disk", a "top" of the root, or the working or home "folder"
 
 
 class Logs(msgspec.Struct, array_like=True, frozen=True):
