@@ -9,12 +9,13 @@ graph that gets its share therefore stays where it is, and one that does not gai
 A worker that would otherwise idle joins whatever it can, so a lone graph fills the cluster.
 
 Among many graphs, those that a worker might join are put in a *lineup* now and then, and it is
-offered only the first few that it may join. So few graphs are ranked, however many there are.
+offered only the first few, and a few exchanges. So few are ranked, however many there are.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from heapq import nlargest
+from itertools import islice
 from typing import Final
 
 from tidegraph.core.scheduler import tuning
@@ -66,14 +67,11 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     own = [g for g in known if _has_part(w, g)]
     tolls, last_resorts = dict.fromkeys(own, 0.0), dict[Graph, float]()
     handicaps = _handicaps(s, w)
-    most = len(own) + (tuning.OFFERS if has_lineup(s) else len(s.runnable))
     for g in _others(s, w, own, handicaps):
         crew = len(g.crew.members) - (me in g.crew.members)
         if (toll := _toll_to_join(s, w, g, crew)) is not None:
             tolls[g] = toll
-            if len(tolls) == most:
-                break
-        elif len(own) + len(last_resorts) < most:
+        else:
             last_resorts[g] = -_backlog(w, g, crew)
     ranks = _ranks(tolls, handicaps)
     graphs = sorted(ranks, key=ranks.__getitem__)
@@ -129,9 +127,7 @@ def has_lineup(s: Cluster) -> bool:
     return len(s.runnable) > tuning.OFFERS and len(s.runnable) * s.slots > tuning.LINEUP_FROM
 
 
-def _others(
-    s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float]
-) -> Iterable[Graph]:
+def _others(s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float]) -> list[Graph]:
     """The graphs that a worker might join."""
     if not has_lineup(s):
         return [g for g in s.runnable.values() if g not in own]
@@ -139,7 +135,11 @@ def _others(
     lineup: Iterator[Graph] = filter(None, map(s.runnable.get, s.pool.lineup))
     if handicaps:
         lineup = iter(sorted(lineup, key=lambda g: handicaps[g.user]))
-    return (g for g in lineup if g not in own and not merges.has_enough(s, w, g))
+    others = (g for g in lineup if g not in own and not merges.has_enough(s, w, g))
+    first = list(islice(others, tuning.OFFERS))
+    # The first may want no more workers, while an exchange needs a turn on nearly every one.
+    spread = (g for g in others if g.barriers and splits.is_being_spread(w, g))
+    return first + list(islice((g for g in spread if splits.room(s, w, g)), tuning.OFFERS))
 
 
 def note_offer(s: Cluster, g: Graph, has_more: bool) -> None:
