@@ -100,6 +100,7 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 - N230 is wider: after a doubtful sort, to_parquet, float sums and groupby without sort=True raise. The cure is fewer doubts. `arrow_tokens.keeping()` + `computed_text.forget` is exact (used for `categorize`), and could serve `unique`, `drop_duplicates`, `nlargest`, at the price of digesting sliced text.
 
 ### Leads, by reading only
+- What a task's forked or spawned child reads of its graph's Zarr target is not compared (V570).
 - `errands` needs the context. Zarr's opt-in FusedCodecPipeline writes from a pool without it. A task that runs `to_zarr` on Dask's threaded scheduler and fails leaves its other threads to begin new writes.
 - Ctrl-C that comes just as Zarr's untimed wait begins is raised only when that write ends. It is safe, and is so without Tidegraph too.
 - J415's kin: xarray's eager steps (`where(drop=True)`, `sortby`, lazy times in `to_zarr`) compute a marked step and return something lazy. J521's kin: dask-expr pushes `partitions`, `head` and projections through a marked `map_partitions`, which makes a copy under another name. `whole_marks` acts only while a client is open.

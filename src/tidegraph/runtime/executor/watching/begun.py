@@ -76,7 +76,7 @@ class BegunFiles:
         self._channel, self._words, self._running, self._key = channel, words, running, key
         self._teller = Teller(channel, lambda: self.run or running(), await_lease)
         self._inheritance = Inheritance(self._teller, await_lease, key, unwatched)
-        self._lock = threading.RLock()
+        self._lock, self._process = threading.RLock(), os.getpid()
         self.is_in_batch = False  # at other times nobody can hear an answer
         self.run: Run | None = None  # once it has to be ended
         self._entered = 0, 0  # an edition, and the graph that last waited for it
@@ -286,13 +286,14 @@ class BegunFiles:
         return closed
 
     def _note_read(self, part: int, digest: int, array: str) -> None:
-        with self._lock:
-            if self.is_in_batch:
-                with self._at_work():
-                    self._readings.note(part, digest, array)
+        if os.getpid() == self._process:  # a task's fork has no channel
+            with self._lock:
+                if self.is_in_batch:
+                    with self._at_work():
+                        self._readings.note(part, digest, array)
 
     def _confirm_reads(self) -> None:
-        if self._readings.is_due:
+        if self._readings.is_due and os.getpid() == self._process:
             with self._at_work():
                 self._readings.confirm()
 
