@@ -119,7 +119,11 @@ def make_spare(state: Path, number: int) -> None:
 
 
 def user_data_path(state: Path, graph: int, snapshot: int) -> Path:
-    return state / f"user-data-{graph}-{snapshot}"
+    return state / _user_data_name(graph, snapshot)
+
+
+def _user_data_name(graph: int, snapshot: int) -> str:
+    return f"user-data-{graph}-{snapshot}"
 
 
 def numbers(state: Path, kind: str) -> list[int]:
@@ -207,6 +211,7 @@ def file_user_data(unfiled: Mapping[Path, Iterable[object]], epoch: int, steps: 
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             for payload in map(msgspec.msgpack.encode, messages):
                 file.write(frames.encode(steps, epoch, payload))
+    for path in unfiled:  # afterwards, so that thousands share the file system's commits
         sync_path(path)
 
 
@@ -223,7 +228,7 @@ def logged_data(state: Path, ledger: Ledger, logs: list[LogFile]) -> dict[int, l
 def filed_data(ledger: Ledger) -> dict[str, int]:
     """The files that a restart reads, and how many messages each has."""
     return {
-        user_data_path(Path(), graph.id, number).name: count
+        _user_data_name(graph.id, number): count
         for graph in ledger.graphs.values()
         if graph.whole
         for number, count in graph.filed.items()
