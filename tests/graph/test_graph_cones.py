@@ -17,6 +17,10 @@ from tests.graph.serial_runner import Run, columns
 from tests.graph.test_graph_layers import DATA, PROGRAMS, loaded
 from tidegraph import Client, LocalCluster, TaskError, at_most_once, current_task
 from tidegraph.client.compile.compiler import Setting, compile_graph
+from tidegraph.eventlog.keys import KeyNames
+from tidegraph.graph.edges import Edges
+from tidegraph.graph.order import cones
+from tidegraph.graph.order.cone_checks import Limits, Traits
 from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.integrations.dask.layers import selection
 from tidegraph.protocol.views import Capacity
@@ -101,13 +105,23 @@ def test_answers_and_loads_are_dasks_to_the_bit_in_cones(every_cone, name):
     assert first_difference(observe(expected), observe(Run(compiled(*wanted)).answer)) is None
 
 
-def test_a_cut_is_not_taken_for_the_twin_of_a_task_that_reads_its_input_and_its_reader(every_cone):
-    x = field(8)
-    y = x[:, :1].map_blocks(np.negative, meta=x._meta) * x[:, :1].sum(1, keepdims=True)
-    both = da.concatenate([x * y, x - y], 1)
-    wanted = both.sum(0), both.max(0), (y + x.mean()).sum(0), abs(x - x.mean()).sum(0)
-    expected = dask.compute(*wanted, scheduler="sync")
-    assert first_difference(observe(expected), observe(Run(compiled(*wanted)).answer)) is None
+def test_the_rules_keep_any_graph_in_order_and_its_outputs_apart(monkeypatch):
+    verdicts, is_sound = [], cones._is_sound
+    monkeypatch.setattr(cones, "_is_sound", lambda *x: verdicts.append(is_sound(*x)) or True)
+    random, count = np.random.default_rng(0), 24
+    for _ in range(400):
+        reads = [np.unique(random.integers(max(0, n - 4), n, 1 + n % 2)) for n in range(1, count)]
+        reads = [[], *(own if random.random() < 0.8 else [] for own in reads)]
+        edges = Edges.from_counts(
+            np.array(list(map(len, reads))), np.concatenate(reads).astype(int)
+        )
+        is_load, ones = edges.counts == 0, np.ones(count)
+        is_cut, is_bulk, is_end, is_alone = random.random((4, count)) < [[0.7], [0], [0.05], [0.05]]
+        flags = is_cut & (edges.counts == 1), is_bulk, is_end | (edges.fan_out() == 0), is_alone
+        traits = Traits(np.zeros(count, int), ones, ones * is_load, is_load, *flags)
+        cones.find_cones(edges, traits, Limits(0, 0, random.integers(1, 4), 100, 1000))
+    assert len(verdicts) > 300
+    assert all(verdicts)
 
 
 def doubled(block):
@@ -311,6 +325,19 @@ def test_the_larger_piece_of_a_chunk_is_cut_by_the_cone_that_needs_it():
     shifted = x.rechunk({0: (12, *[16] * 255, 4)})
     graph = compiled(shifted.sum(1))
     assert dict(zip(graph.group_names, graph.group_sizes(), strict=True))["rechunk-split"] <= 256
+
+
+def test_why_finds_a_load_by_its_own_key(any_size):
+    x = field(1024)
+    graph = compiled((x * x[:, ::-1]).sum(0, split_every=4))
+    names = KeyNames()
+    for blob, data in Run(graph).blobs.items():
+        if blob % 2 == 0:
+            names.add(blob, data)
+    task = names.find(repr((x.name, 37, 0)))
+    assert (x.name, 37, 0) in graph.load_keys(task)
+    assert names.key(task) == graph.key(task)
+    assert names.find(repr((x.name, 1024, 0))) is None
 
 
 def test_a_crash_names_the_loads_that_may_have_caused_it(every_cone, client):

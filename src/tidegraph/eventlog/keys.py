@@ -53,12 +53,21 @@ class KeySearch:
     def look_in(self, blob: int, block: bytes) -> None:
         # Decoding two million names takes a second, and a night has a hundred million.
         if self.task is None and any(sign in block for sign in self._telltales):
-            keys = names_in(block)
-            if found := [keys.index(key) for key in self._readings if key in keys]:
+            names = _all_in(block)
+            keys, loads = names[:NAMES_PER_BLOCK], names[NAMES_PER_BLOCK:]
+            found = [keys.index(key) for key in self._readings if key in keys]
+            for place, own in enumerate(loads):  # which their cone answers for
+                if type(own) is tuple and any(key in own for key in self._readings):
+                    found.append(place)
+            if found:
                 self.task = first_task_of(blob) + found[0]
 
 
 def names_in(block: bytes) -> list[Hashable]:
+    return _all_in(block)[:NAMES_PER_BLOCK]
+
+
+def _all_in(block: bytes) -> list[Hashable]:
     try:
         return decode_names(block)
     except (ValueError, RecursionError):  # never saved, cut short, or forged

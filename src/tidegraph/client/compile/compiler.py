@@ -372,7 +372,7 @@ class CompiledGraph:
             writer = ConeWriter(chains, protected, private, cones, self._edges)
         if scan.literals:
             writer.outputs = scan.literals.intersection(nodes[self.outputs].tolist())
-        return write_recipes(writer, scan, nodes, private)
+        return write_recipes(writer, nodes, private)
 
     def let_go(self) -> None:
         """Once it has been sent, keep only what its errors need, and none of the caller's keys."""

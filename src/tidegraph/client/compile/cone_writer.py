@@ -2,6 +2,8 @@
 
 import marshal
 import zlib
+from collections.abc import Hashable
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
@@ -12,7 +14,7 @@ from tidegraph.client.compile.recipe_writer import MARSHAL
 from tidegraph.graph.edges import Edges, Indexes, taken
 from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import instructions as op
-from tidegraph.graph.recipes.blobs import encode_names
+from tidegraph.graph.recipes.blobs import NAMES_PER_BLOCK, encode_names
 from tidegraph.graph.recipes.cones import Cone
 from tidegraph.integrations.dask.layers.chains import Chains
 
@@ -26,7 +28,7 @@ class ConeWriter(ChainWriter):
     ) -> None:
         """``edges`` are those among the new tasks."""
         super().__init__(chains, protected, private)
-        self._cones, self._edges = cones, edges
+        self._cones, self._edges, self._loads = cones, edges, cones.loads()
         former, task, members = cones.edges, cones.task, cones.members
         self._task_of = np.zeros(len(private), np.int32)
         self._task_of[cones.nodes] = task
@@ -52,6 +54,14 @@ class ConeWriter(ChainWriter):
             for row, recipe in zip(rows.tolist(), packed, strict=True):
                 recipes[row] = self.fitted(marshal.dumps((op.CONE, recipe), MARSHAL))
         return recipes
+
+    def names(self, nodes: Indexes) -> list[Hashable]:
+        names, loads = super().names(nodes), self._loads.of_each(self._task_of[nodes])
+        if len(loads.inputs):
+            keys = super().names(loads.inputs)
+            names += [None] * (NAMES_PER_BLOCK - len(names))
+            names += [tuple(keys[start:end]) for start, end in pairwise(loads.bounds.tolist())]
+        return names
 
     def _write_members(self, nodes: Indexes) -> list[bytes]:
         """A layer's template serves only from the batch after its first, so that one is short."""

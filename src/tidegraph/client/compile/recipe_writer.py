@@ -47,9 +47,7 @@ class RecipeChunk(NamedTuple):
     libraries: frozenset[str]  # that it has named so far
 
 
-def write_recipes(
-    writer: "RecipeWriter", scan: Scan, nodes: Indexes, private: Mask
-) -> Iterator[RecipeChunk]:
+def write_recipes(writer: "RecipeWriter", nodes: Indexes, private: Mask) -> Iterator[RecipeChunk]:
     first, named, size = 0, 0, _FIRST_CHUNK
     while first < len(nodes):
         with collector_paused():
@@ -57,7 +55,7 @@ def write_recipes(
         preamble, new_blobs = writer.pool.flush()
         while named < first + len(recipes):
             block = nodes[named : named + blobs.NAMES_PER_BLOCK]
-            names = blobs.encode_names(taken(scan.keys, block))
+            names = blobs.encode_names(writer.names(block))
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
         lengths, count = array("i", map(len, recipes)), len(recipes)
@@ -124,6 +122,10 @@ class RecipeWriter:
         except Exception as error:
             raise self.unpicklable(node, error) from error
         return recipes
+
+    def names(self, nodes: Indexes) -> list[Hashable]:
+        """For a block of names."""
+        return taken(self._scan.keys, nodes)
 
     def _write_together(self, nodes: Indexes) -> dict[int, bytes]:
         """The recipes of those among Dask's tasks that need nothing new from the pool."""

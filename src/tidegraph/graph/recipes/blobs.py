@@ -19,7 +19,10 @@ def object_blob_id(number: int) -> int:
 
 
 def names_blob_id(task: int) -> int:
-    """The blob that holds this task's key, at index ``task % NAMES_PER_BLOCK``."""
+    """The blob that holds this task's key, at index ``task % NAMES_PER_BLOCK``.
+
+    A block with cones is padded to that length, and goes on with a tuple of each task's loads.
+    """
     return RESERVED + 2 * (task // NAMES_PER_BLOCK)
 
 
