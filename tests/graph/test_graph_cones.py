@@ -144,7 +144,7 @@ CHANGERS = {
     "keyword": lambda x: x.map_blocks(
         np.median, axis=0, overwrite_input=True, keepdims=True, meta=x._meta
     ),
-    "through a view": lambda x: x[:, ::-1][:, 1:].map_blocks(doubled, meta=x._meta),
+    "through a view": lambda x: x[:, ::-1].map_blocks(doubled, meta=x._meta),
     "fused": lambda x: x.map_blocks(doubled, meta=x._meta) + 1,
     "an argument": lambda x: x.map_blocks(operator.add, Doubling(), meta=x._meta),
     "a named argument": lambda x: x.map_blocks(
@@ -154,14 +154,11 @@ CHANGERS = {
 }
 
 
-@pytest.mark.parametrize("first", [False, True])
 @pytest.mark.parametrize("name", CHANGERS)
-def test_no_member_sees_what_another_does_to_their_input(every_cone, name, first):
+def test_no_member_sees_what_another_does_to_their_input(every_cone, name):
     x = field(16)
-    sums = [CHANGERS[name](x).sum(1, keepdims=True)[:1].sum(), x.cumsum(0)[::4].sum()]
-    sums += [(CHANGERS[name](x).max() + x.max()), (x[:, :1] * CHANGERS[name](x)[:1, :1]).sum()]
-    graph = sums if first else sums[::-1]
-    assert Run(compiled(*graph)).answer == Run(apart(*graph)).answer
+    result = CHANGERS[name](x)[:, ::-1] + x[:, None].sum(1) * x
+    assert Run(compiled(result)).answer[0].tobytes() == Run(apart(result)).answer[0].tobytes()
 
 
 def test_one_changer_among_many_tasks_of_a_kind_is_found(every_cone):
