@@ -2230,6 +2230,8 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 
 ## Many graphs (0.5.0)
 
+| Change | Why |
+|---|---|
 | `test_many_kept_futures_are_saved_in_slices_and_then_left_alone` demands that 500 kept graphs are tended once each in five ticks, where it was six | A tick now takes a hundred, however many there are. `test_many_graphs.py` counts all of a tick's work |
 | The simulator's audit lets a graph with ready tasks stand in line, where it had to be runnable | A new audit checks the lines and the dormant graphs. The judges of idle slots and of shares are unchanged |
 

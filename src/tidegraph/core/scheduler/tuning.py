@@ -173,6 +173,10 @@ THEFT_COST_RATIO: Final = 6
 """A task whose move takes this many times its run would relieve its worker too little to pay."""
 VICTIMS_TRIED: Final = 4
 """Queues that a thief looks at. More would make each idle worker cost as much as the cluster."""
+STRANGERS: Final = 256
+"""Among so many workers, a thief and those that it must fetch from have seldom been connected."""
+MEETING_MICROS: Final = 1_000_000
+"""For it to connect to those, and for the readers of its results to connect to it."""
 VAIN_THEFTS: Final = 8
 """From one graph in a paced step. Later thieves would fail too, each at the cost of an order."""
 

@@ -279,6 +279,8 @@ def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
                 elif seconds > tuning.THEFT_COST_RATIO * typical + stalled and not has_roots:
                     continue
                 seconds += moving.doubtful_stall(s, w)
+            elif not g.profile.bulky and g.queues.rooted_at < lately:
+                seconds += moving.meeting_micros(s) / 1e6
             if wait > seconds:
                 found.append(g.id)
     return found

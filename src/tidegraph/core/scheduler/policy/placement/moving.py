@@ -52,6 +52,11 @@ def micros_to_move(s: Cluster, size: int, near: bool = False) -> float:
     return max(1, crowd) * tuning.MOVE_COST * size / min(rate(s), tuning.NETWORK_RATE)
 
 
+def meeting_micros(s: Cluster) -> int:
+    """What small values cost to move in a cluster where most workers have never met."""
+    return tuning.MEETING_MICROS * (len(s.accepting) >= tuning.STRANGERS)
+
+
 def rate(s: Cluster) -> float:
     """Bytes a microsecond. The usual rate counts as one more measurement."""
     micros = s.pool.fetched_micros + tuning.ASSUMED_BYTES / tuning.NETWORK_RATE
@@ -91,6 +96,8 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
         if w.id in g.crew.members:  # its own part will probably keep it busy
             wait -= tuning.HOT_READERS * g.profile.typical
     wait -= (reads := merges.read_micros(g, task))
+    if not g.profile.bulky and g.inputs_of(task):
+        wait -= meeting_micros(s)
     if wait < 0 or not g.profile.bulky:
         return half if wait >= 0 else 0
     extra, near = _bytes_to_move(s, g, task, victim, w.id), other.peer.host == w.peer.host
