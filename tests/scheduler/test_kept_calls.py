@@ -188,3 +188,17 @@ def test_graphs_that_have_ended_are_not_offered_to_workers_again():
         play.finish(next(run for run in play.runs if run[1:3] == (graph, 0)))
     play.core.step(play.now, [io.ClientRejoined(1, [])])
     assert len(play.core.graphs) == 40 and not play.core.runnable
+
+
+def test_a_kill_that_is_asked_for_again_is_ended_by_a_late_answer(monkeypatch):
+    play, orders = Play(1), []
+    play.holds_runs = True
+    graph = play.submit(separate=False)
+    monkeypatch.setattr(play, "answer", lambda _, order: orders.append(order) or [])
+    play.step(io.CancelRequested(graph), io.KillRequested(graph))
+    play.step(io.KillRequested(graph))
+    on_their_way = [x for x in orders if type(x) is control.Cancel]
+    play.step(io.KillRequested(graph))
+    assert on_their_way[-1].forced and play.stops(graph)
+    play.step(io.FromWorker(1, [control.Stopped(graph, x.ticket) for x in on_their_way]))
+    assert not play.stops(graph)

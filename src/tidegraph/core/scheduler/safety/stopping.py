@@ -14,6 +14,7 @@ Once its answer is in, later graphs with effects wait for it as for a cancelled 
 """
 
 from bisect import bisect_left
+from collections.abc import Iterable
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
@@ -142,9 +143,9 @@ def let_finish(s: Cluster, g: Graph) -> bool:
     return bool(has_strays or g.repairs.stopping or g.repairs.stops or g.repairs.replaced)
 
 
-def _stop_finishing(s: Cluster, g: Graph) -> None:
+def _stop_finishing(s: Cluster, g: Graph, told: Iterable[int] = ()) -> None:
     workers = {*g.repairs.stopping.values(), *g.repairs.stops}
-    for worker in sorted(workers):
+    for worker in sorted(workers.difference(told)):
         s.cancel(worker, g, [], Manner.STOP)
     for worker in sorted(g.repairs.replaced.keys() - workers):
         _stop_replaced(s, g, worker, g.repairs.replaced[worker].tasks)
@@ -197,10 +198,13 @@ def cancel(s: Cluster, g: Graph) -> None:
 
 def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
     if g.is_unwanted or (g.submit.separate and request.tasks):
-        g.repairs.forced.update(request.tasks or [EVERY_TASK])
+        # A client asks again and again, and only the answer to the latest order would count.
+        tasks = request.tasks or [EVERY_TASK]
+        told = list(g.repairs.stops) if g.repairs.forced.issuperset(tasks) else []
+        g.repairs.forced.update(tasks)
         if g.is_kept_for_readers:
             cancel_runs(s, g, Manner.STOP)
-        _stop_finishing(s, g)
+        _stop_finishing(s, g, told)
 
 
 def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
