@@ -9,6 +9,6 @@ An independent tester found it in [cones](cones.md), before they were released. 
 
 **Not chosen.** Allowing several loads only for known code, or with `side_effects=False`, would need no signal. But it would leave a task for each small chunk of most analysts' graphs.
 
-**Cost.** A retry runs the finished loads of an unfinished cone again.
+**Cost.** A retry runs the finished loads of an unfinished cone again, [once their files are undone](bug-v736-a-retry-repeats-finished-loads.md).
 
 **Test.** `test_a_cone_starts_no_further_load_once_its_job_is_stopping`.

@@ -293,8 +293,8 @@ def test_a_cone_starts_no_further_load_once_its_job_is_stopping(client, tmp_path
     began.mkdir()
 
     def load(block_id=None, shape=None):
+        (began / str(block_id[0])).touch()
         if not mended.exists():
-            (began / str(block_id[0])).touch()
             while len(os.listdir(began)) < 2:
                 time.sleep(0.01)
             if ending == "error" and block_id[0] == 0:
@@ -315,6 +315,28 @@ def test_a_cone_starts_no_further_load_once_its_job_is_stopping(client, tmp_path
         mended.touch()
         expected = field(1024).sum(0, split_every=4).compute(scheduler="sync")
         assert job.retry().result().tobytes() == expected.tobytes()
+
+
+def test_a_retry_does_not_silently_repeat_what_a_cones_finished_loads_appended(client, tmp_path):
+    (manifest := tmp_path / "manifest").write_text("day\n")
+
+    def load(block_id=None, shape=None):
+        if block_id[0] == 40 and not (tmp_path / "arrived").exists():
+            raise FileNotFoundError("day 40")
+        with manifest.open("a") as file:
+            file.write(f"{block_id[0]}\n")
+        return made(block_id)
+
+    job = client.submit(field(600, load=load).sum(0, split_every=4))
+    with pytest.raises(FileNotFoundError):
+        job.result()
+    (tmp_path / "arrived").touch()
+    try:
+        job.retry().result()
+    except TaskError as error:
+        assert "could not be undone" in str(error)  # noqa: PT017
+    rows = manifest.read_text().split()
+    assert len(rows) == len(set(rows))
 
 
 def test_the_larger_piece_of_a_chunk_is_cut_by_the_cone_that_needs_it():

@@ -32,7 +32,7 @@ class Members:
     def __init__(self) -> None:
         self._names, self._number = b"", -1
         self.is_source = False  # the running member reads no value
-        self.before_load: Callable[[], None] = lambda: None  # it may wait, or raise
+        self.before: Callable[[bool], None] = lambda is_load: None  # each. It may wait, or raise
 
     def key(self) -> Hashable:
         """That of the running member, which it had as a task. ``None`` outside a cone."""
@@ -57,8 +57,7 @@ class Members:
                 for step in own:
                     if step < 0:
                         values[step] = None
-                if count <= 0:
-                    self.before_load()
+                self.before(count <= 0)
                 if count < 0:
                     inputs = recode(list(map(made, inputs)), _no_origin)
                 self.is_source = not count

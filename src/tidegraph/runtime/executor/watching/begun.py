@@ -43,7 +43,7 @@ from tidegraph.runtime.executor.files.recording import (
 )
 from tidegraph.runtime.executor.files.shards import Cell
 from tidegraph.runtime.executor.files.system_calls import Kind, stop_at, stop_at_all, stop_at_kinds
-from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
+from tidegraph.runtime.executor.journal import CHANGING, NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.watching import blind_writes, file_uses, store_uses
 
 _NOTHING: Final = Account()
@@ -88,6 +88,7 @@ class BegunFiles:
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
         self._account: Account = _NOTHING
+        self._partly_done = 0  # the latest run in which a finished member had changed a path
         words[OUTLETS] = 1
         fencing.note_read, fencing.confirm_reads = self._note_read, self._confirm_reads
         self._reset()
@@ -173,6 +174,11 @@ class BegunFiles:
                     with self._at_work():
                         left.saw(file, remaining)
         return None if finish is None else self._from_any_thread(finish)
+
+    def start_member(self) -> None:
+        """Of a cone. A retry is no leave to repeat what its earlier members have changed."""
+        if self._words[CHANGING] == self._words[RUNNING]:
+            self._partly_done = self._words[RUNNING]
 
     def end_run(self) -> bool:
         """It has returned. Raises if its result cannot be trusted.
@@ -341,7 +347,10 @@ class BegunFiles:
         call = 0
         with contextlib.suppress(Exception):  # its graph has gone, and nothing will be retried
             call = self._call()
-        self._teller.ask(Event.RAISED, call=call)
+        if self.run and self.run.assignment == self._partly_done:
+            self._teller.ask(Event.CUT_SHORT)
+        else:
+            self._teller.ask(Event.RAISED, call=call)
 
     def _reset(self) -> None:
         self.run = None
