@@ -13,13 +13,15 @@ import pytest
 import xarray as xr
 
 import tidegraph
+from tests.fuzz.paths import EVERY_CONE
 from tests.graph.serial_runner import Run
-from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import Setting, compile_graph
 from tidegraph.graph.recipes import deferring
 from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.integrations.in_executor.tiles import groups, promises, tiling
+from tidegraph.protocol.views import Capacity
 
-SEEDS = range(*map(int, os.environ.get("TILE_SEEDS", "0:400").split(":")))
+SEEDS = range(*map(int, os.environ.get("TILE_SEEDS", "0:300").split(":")))
 
 
 @pytest.fixture
@@ -63,7 +65,8 @@ def outcome(collections, deferrer, monkeypatch):
         patch.setattr(deferring, "make", deferrer)
         patch.setattr(Interpreter, "run", noting)
         try:
-            values = Run(compile_graph(graph, [x.__dask_keys__() for x in collections])).values
+            keys = [x.__dask_keys__() for x in collections]
+            values = Run(compile_graph(graph, keys, setting=Setting(Capacity(1)))).values
         except (ArithmeticError, ValueError) as error:
             values = repr(error), interpreters[0].take_trail()
     return values, layouts, sorted(str(x.message) for x in warned)
@@ -191,7 +194,10 @@ def drawn_program(seed):
     return [made[-1], *draw.sample(made, draw.random() < 0.2)]
 
 
-def test_drawn_programs_give_the_same(tiled, monkeypatch):
+@pytest.mark.parametrize("settings", [{}, EVERY_CONE], ids=["tasks", "cones"])
+def test_drawn_programs_give_the_same(tiled, monkeypatch, settings):
+    for name, value in settings.items():
+        monkeypatch.setattr(f"tidegraph.{name}", value)
     for seed in SEEDS:
         print(seed)
         collections = drawn_program(seed)
@@ -219,6 +225,21 @@ def sst(**kind):
 def test_analyses_are_made_in_tiles(tiled, monkeypatch, kind, analysis, last):
     same_in_tiles(monkeypatch, analysis(sst(**kind)).data)
     assert any(len(names) > 2 and names[-1] == last for names in tiled)
+
+
+def test_views_of_one_chunk_are_one_series_but_few_other_chunks_are_kept(tiled, monkeypatch):
+    for name, value in EVERY_CONE.items():
+        monkeypatch.setattr(f"tidegraph.{name}", value)
+    monkeypatch.setattr(tiling, "_SPARE_BYTES", 0)
+    x = sst()
+    across, along = x.roll(lon=-1) - x.roll(lon=1), x.shift(lat=-1) - x.shift(lat=1)
+    same_in_tiles(monkeypatch, np.hypot(across, along).data)
+    assert {sum(name.startswith("concatenate") for name in names) for names in tiled} == {4}
+
+    tiled.clear()
+    chunks = [da.from_array(numbers(seed, (24, 50))) for seed in range(10)]
+    same_in_tiles(monkeypatch, sum(chunks[1:], chunks[0]))
+    assert max(map(len, tiled)) == 2
 
 
 @pytest.mark.parametrize("reduction", [da.nanmean, da.nanvar])

@@ -12,9 +12,9 @@ from typing import Any, Final
 from tidegraph.library_hooks import Hooks
 
 _LEAST_CELLS: Final = 4096
-_TILE_VALUES: Final = 32 << 10
+_TILE_VALUES: Final = 64 << 10
 _FEWEST_CELLS: Final = 16  # in a tile
-_SHORT_SERIES: Final = 12  # a longer one that lies together is as quick by itself
+_SHORT_SERIES: Final = 48  # a longer one that lies together is as quick by itself
 _BY_VALUES_ALONE: Final = re.compile(  # and not by their places, as ``argmax`` is
     r"group_nan(sum|count|mean|max|min|prod|sum_of_squares|var|std|first|last|any|all)"
 )
@@ -52,16 +52,17 @@ def _in_tiles(
     require(axis in (-1, values.ndim - 1) and labels.shape == values.shape[-1:])
     cells, width = math.prod(values.shape[:-1]), _TILE_VALUES // len(labels)
     require(cells >= _LEAST_CELLS and width >= _FEWEST_CELLS and labels.max() < num_labels)
-    series = values.reshape(cells, len(labels), copy=False).T
-    require(len(labels) <= _SHORT_SERIES or series.strides[0] > series.strides[1])
+    series = values.reshape(cells, len(labels), copy=False)
+    order: Any = "F" if series.strides[0] < series.strides[1] else "C"
+    require(order == "F" or len(labels) <= _SHORT_SERIES)
     whole = None
     for start in range(0, cells, width):
-        tile = series[:, start : start + width]
-        if not start or tile.shape[1] < width:
-            own = labels[:, None] + num_labels * np.arange(tile.shape[1])
-            own[labels < 0] = -1
-        size = num_labels * tile.shape[1]
-        part = original(reduction, tile.ravel(), own.ravel(), num_labels=size, **rest)
+        tile = series[start : start + width]
+        if not start or len(tile) < width:
+            own = labels + num_labels * np.arange(len(tile))[:, None]
+            own = np.where(labels < 0, -1, own).ravel(order)
+        size = num_labels * len(tile)
+        part = original(reduction, tile.ravel(order), own, num_labels=size, **rest)
         if whole is None:
             whole = np.empty((*values.shape[:-1], num_labels), part.dtype)
         whole.reshape(-1)[start * num_labels :][:size] = part

@@ -348,6 +348,7 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     require(type(pieces) is list and (len(arguments) == 1 or (counts and _is_plain(counts))))
     if function.__name__ == "concatenate_axes":
         (axis,) = counts
+        require(0 <= axis < len(_shape(pieces[0])))
         counts = [len(pieces) if at == axis else 1 for at in range(len(_shape(pieces[0])))]
     elif not counts:
         pieces = [pieces]

@@ -16,6 +16,7 @@ from typing import Any, Final
 import numpy as np
 
 from tidegraph.graph.recipes.deferring import Trail
+from tidegraph.values import sharing
 
 Shape = tuple[int, ...]
 Index = tuple[slice, ...]
@@ -106,7 +107,8 @@ class Calls:
             lengths = {axis: n for axis, n in lengths.items() if (axis, n) in own and n > 3}
             arrays |= {id(x): x for x in call.sources if type(x) is np.ndarray}
             size = max(size, call.cells * call.itemsize)
-        kept = sum(sorted(x.nbytes for x in arrays.values() if 0 not in x.strides)[:-1])
+        dense = sorted((x for x in arrays.values() if 0 not in x.strides), key=lambda x: x.nbytes)
+        kept = sum(sorted({id(sharing.owner(x)): x.nbytes for x in dense}.values())[:-1])
         if math.prod(n // 2 for n in lengths.values()) < _FEWEST_TILES or (
             self._calls and (kept > 2 * size + _SPARE_BYTES or len(self._calls) > _MOST_CALLS)
         ):
