@@ -31,7 +31,7 @@ numbagg's reductions by groups call their kernel once for each cell of a map, an
 | A float that an integer cannot hold; `fmax` of zeros of both signs; complex products | These have no rule |
 | A result's strides decide the order of later sums | A tile keeps two cells of each axis, so it shows their order |
 
-`tests/graph/test_tiles.py` draws programs, and compares every task's encoded value, strides, warnings and error with and without tiles. `TILE_SEEDS=0:20000` draws more.
+`tests/graph/test_tiles.py` draws programs, and compares every task's encoded value, strides, warnings and error with and without tiles. `TILE_SEEDS=0:20000` with `--timeout 0` draws more. Over 30,000 have agreed, some with NumPy 2.0 and 2.4, and some without AVX-512.
 
 ## What it gains
 
@@ -45,7 +45,13 @@ The night of 80 GB with seed 2, sampled, on 3 workers of 8 slots and 32 quiet co
 | Variances; heat index; changes; rolling means, s | 41; 27; 41; 96 | 21; 18; 27; 73 |
 | numbagg's groups, s | 47 | 31 |
 
-Small tiles lose to Python's cost for each call, so a tile is 768 kB. On an idle machine, a chain over a chunk of 4 MB gains nothing, and may lose a tenth.
+Small tiles lose to Python's cost for each call, so a tile is 768 kB for the average call.
+
+With [cones](cones.md) and the rest of that day's work, seed 12 took 22.6 (sampled), 21.4 and 16.1 s, in turns with f2495060 at 38.9, 34.9 and 38.4. Nothing had been tuned to it.
+
+**Tiles lose where the arrays would have stayed in the cache.** Repeated on one core, short formulas took up to twice as long on chunks of 1 to 4 MB, and a sum down narrow columns 2.8 times.
+So only chunks of 2 MB are put off, a series must spare 6 MB of temporaries, and a tile's runs are 8 kB at least. Both nights above ran before those limits.
+A series whose last tile warns is made twice.
 
 By groups, in seconds a GB on one core, as numbagg's and then in tiles:
 
@@ -61,3 +67,13 @@ By groups, in seconds a GB on one core, as numbagg's and then in tiles:
 A hundred machines that each grow by 14 GB pay just that sum. So only a lower peak helps, and recycling more segments would not. On the quiet machine they are 15 s of 550.
 
 **A transposing copy must be cut along an axis that is outer on both sides.** Cut along its source's outermost axis, a month's concatenation took 0.84 s against 0.33 whole. It now takes 0.21.
+
+**Views of one chunk were first counted as so many chunks,** against the limit on what a series may keep alive. A gradient of 16 days fitted, and one of 31 did not: on 100 machines its concatenations were made whole, for 458 s.
+
+**Sorting a series before its quantiles** makes them 3 to 5 times quicker, but the sort costs as much from 2,000 values on, on this processor. It was not built.
+
+## What is left
+
+- An executor's start costs about 100 ms, half of it page faults, and the night of 80 GB has 325. Forking its recorder is 11 ms, looking at libraries' files 13, installing hooks 15, and a client's own modules 14.
+- hypot, numbagg's kernels, partitions and Zarr's compression are bound by their arithmetic, and are over a third of what remains.
+- flox combines groups along an inner axis of four cells, at about 25 ns a cell. Another layout would change which of NumPy's loops adds them.

@@ -30,6 +30,7 @@ def tiled(monkeypatch):
     monkeypatch.setattr(promises, "LEAST_BYTES", 512)
     monkeypatch.setattr(tiling, "TILE_BYTES", 1024)
     monkeypatch.setattr(tiling, "_SHORTEST_RUN", 8)
+    monkeypatch.setattr(tiling, "_LEAST_SAVED", 0)
     made, original = [], tiling._in_tiles
 
     def noting(calls, *rest):

@@ -14,7 +14,7 @@ from tidegraph.graph.recipes.deferring import Deferrer, Trail
 if TYPE_CHECKING:
     from tidegraph.integrations.in_executor.tiles.tiling import Calls
 
-LEAST_BYTES: Final = 1_000_000
+LEAST_BYTES: Final = 2_000_000
 
 
 class _Promise:

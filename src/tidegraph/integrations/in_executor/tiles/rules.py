@@ -133,7 +133,8 @@ def _exact(function: Any, arguments: list[Any], named: Named) -> Call:
 
 def _commuting(function: Any, arguments: list[Any], named: Named) -> Call:
     call = _exact(function, arguments, named)
-    if all(type(x) in (Call, np.ndarray) or x != x for x in arguments):
+    may_be_nans = all(type(x) in (Call, np.ndarray) or x != x for x in arguments)
+    if may_be_nans and arguments[0] is not arguments[1]:
         call.check_each = _check_nans_agree
     return call
 

@@ -25,7 +25,8 @@ TILE_BYTES: Final = (
     768 << 10
 )  # for the average call. With less, Python's own time outweighs the gain
 _FEWEST_TILES: Final = 4
-_SHORTEST_RUN: Final = 2048  # bytes that lie together, or reading them is slow
+_LEAST_SAVED: Final = 6 << 20  # of temporaries. Less stays in a core's share of the cache anyway
+_SHORTEST_RUN: Final = 8192  # bytes that lie together, or reading them is slow
 _MOST_CALLS: Final = 256
 _SPARE_BYTES: Final = 16 << 20  # of arguments that may be kept, beyond three chunks
 _ALL: Final = slice(None)
@@ -126,12 +127,13 @@ class Calls:
             if call.is_view and call in wanted:
                 wanted.update(x for x in call.sources if type(x) is Call)
         rest = [x for x in calls if x.is_view and x in wanted]
-        gains = any(x.gains_alone or not (x.is_view or x in wanted) for x in calls)
-        if gains and self._make_in_tiles(wanted.difference(rest)):
+        spared = {x: 2 * x.gains_alone + (not (x.is_view or x in wanted)) for x in calls}
+        saved = sum(count * x.cells * x.itemsize for x, count in spared.items())
+        if saved > _LEAST_SAVED and self._make_in_tiles(wanted.difference(rest)):
             for call in set(calls).difference(rest):
                 call.finish(call.value)
             calls[:] = rest
-        del call, wanted, rest
+        del call, wanted, rest, spared
         self._arrays.clear()
         calls.reverse()
         while calls:  # each value is freed after its last use
