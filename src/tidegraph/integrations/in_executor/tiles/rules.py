@@ -133,7 +133,8 @@ def _exact(function: Any, arguments: list[Any], named: Named) -> Call:
 
 def _commuting(function: Any, arguments: list[Any], named: Named) -> Call:
     call = _exact(function, arguments, named)
-    if all(type(x) in (Call, np.ndarray) or x != x for x in arguments):
+    may_be_nans = all(type(x) in (Call, np.ndarray) or x != x for x in arguments)
+    if may_be_nans and arguments[0] is not arguments[1]:
         call.check_each = _check_nans_agree
     return call
 
@@ -348,6 +349,7 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     require(type(pieces) is list and (len(arguments) == 1 or (counts and _is_plain(counts))))
     if function.__name__ == "concatenate_axes":
         (axis,) = counts
+        require(0 <= axis < len(_shape(pieces[0])))
         counts = [len(pieces) if at == axis else 1 for at in range(len(_shape(pieces[0])))]
     elif not counts:
         pieces = [pieces]
