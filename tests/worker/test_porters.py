@@ -256,3 +256,28 @@ async def test_a_bundle_is_the_same_whichever_thread_cuts_it(piece, where, monke
         holder.store.delete([12])
         assert await slicer.fetch(1, wanted) == {}
         assert await fetcher.fetch(holder.peer, [1], 30, wanted) == {}
+
+
+@on_loop
+async def test_threads_take_turns_at_cutting_many_short_ranges():
+    with Holder() as holder:
+        pieces = Pieces(np.arange(4), 8192 * np.arange(5), np.ones(4 * 8192, np.uint8))
+        for name in range(1, 101):
+            put(holder.store, name, b"".join(flatten(pieces)))
+        await holder.spill([100])  # or the kernel would gather them
+        read, inside, most = holder.store.read_at_once, [], []
+
+        def slowly(ranges, room):
+            inside.append(room)
+            most.append(len(inside))
+            threading.Event().wait(0.02)
+            inside.pop()
+            return read(ranges, room)
+
+        slicer, names = Slicer(holder.store), np.arange(1, 101)
+        wanted = Slice(names.tobytes(), names.astype("i4").tobytes(), 0, 1, 10**8)
+        source = await slicer.source(wanted)
+        holder.store.read_at_once = slowly
+        rooms = [memoryview(bytearray(PIECE_BYTES)) for _ in range(4)]
+        await asyncio.gather(*[asyncio.to_thread(list, source.pieces(0, x)) for x in rooms])
+        assert most == [1] * 4

@@ -6,6 +6,8 @@ Threads do the copying, unless the ranges are so short that it is mostly the int
 """
 
 import asyncio
+import contextlib
+import threading
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Final
 
@@ -24,6 +26,7 @@ if TYPE_CHECKING:
 _CATALOG_SECONDS: Final = 5.0  # one that is not used for so long is dropped, within as long again
 _SPLITS_PER_TURN: Final = 256  # of the event loop
 _SHORT_RANGE: Final = 2 << 10
+_FEW_RANGES: Final = 4  # in a piece
 _CUTTERS: Final = 4
 _MISSING: Final = MISSING, memoryview(b"")
 
@@ -36,6 +39,7 @@ class Slicer:
         self._used: set[tuple[bytes, bytes]] = set()
         self._aged_at = 0.0
         self._cutters = DaemonPool(_CUTTERS, "tidegraph-cut")
+        self._turn = threading.Lock()
 
     def tick(self, now: float) -> None:
         if now > self._aged_at + _CATALOG_SECONDS:
@@ -99,7 +103,10 @@ class Slicer:
         return bundle.gather(ranges)
 
     def _cut_at_once(self, layout: "Layout", offset: int, room: memoryview) -> bool:
-        return self._store.read_at_once(layout.begin(offset, room), room) == []
+        """Threads take turns at many ranges, or they would pass the GIL round at each read."""
+        ranges = layout.begin(offset, room)
+        with self._turn if len(ranges) > _FEW_RANGES else contextlib.nullcontext():
+            return self._store.read_at_once(ranges, room) == []
 
     async def _layout(self, wanted: Slice) -> "Layout | None":
         from tidegraph.values.pieces import Layout  # only a worker with splits pays for numpy
