@@ -35,6 +35,9 @@ The rest are single runs on five cores of a busy machine, with four workers of o
 | ... with a second reader | | 22.2; 15.9 | 13.9; 9.3 | 42.5; 29.2 | 0.86; 0.82 |
 | ... and rechunked back | | 18.1; 14.2 | 17.8; 11.9 | 30.1; 19.8 | 1.81; 1.74 |
 
+With 16,384 chunks (3.8 GB) on workers of 600 MB, so that every split was spilled, f2495060 took 19.5 s, and 46.5 processor seconds in its workers. Joined by eight and with cones, five runs took 6.1 to 10.8 s, and 12.8 to 20.5 in the workers.
+With one of four holders killed among the merges, on links of 12.5 MB/s, 0.6 GB in 4,400 chunks took 17.1 s against 30.9. That is with [compression](packed-transfers.md) too.
+
 I had feared that persisted neighbours would lie on different workers, and cross twice. They are mostly dealt together, so it cost a sixth more traffic.
 
 ## Copying short rows
@@ -49,6 +52,28 @@ NumPy's inner loop in a cut is one row of a piece, which is 24 bytes in that rec
 | One element, with a Python loop over a piece's rows | 0.47 | 0.32 | 0.31 | 0.21 | 0.19 |
 
 The last was the worst of all for float64, from six elements on.
+
+## Threads that pass the lock round
+
+A spilled range takes 7 µs to read and check, but 20 or more in a worker. Each read lets go of the interpreter's lock, and wakes another thread that is cutting a bundle. So those threads now take turns, a megabyte at a time. These are processor µs for a read, with eight threads on five cores, in two runs.
+
+| Range, kB | 2.3 | 9 | 32 | 74 | 250 |
+|---|---|---|---|---|---|
+| All at once | 34, 32 | 43, 37 | 49, 35 | 60, 48 | 123, 127 |
+| **In turns** | 10, 10 | 12, 13 | 16, 15 | 28, 32 | 66, 74 |
+
+Four workers, which have at most four such threads each, showed no difference beyond their noise. It has not been timed by itself on many.
+
+## Idle workers and merges
+
+K413's script still took 1.6 to 1.8 times as long with ten idle workers. Most of that was their imports, on the holder's own five cores. These runs warmed them first.
+
+| A stolen group's work, over its reads | Time, over the holder's alone | The holder's processor | Thefts | Groups of merges |
+|---|---|---|---|---|
+| 1 | 1.1 | 1.5 | 93 | 162 |
+| 16 | 1.0 | 1.2 | 39 | 77 |
+
+The reads are made by the holder's one process, while the work would have been shared by its slots. So a group whose work only equals its reads is a loss.
 
 ## What is left
 

@@ -36,6 +36,8 @@ A rechunk of 1.7 GB on four workers in network namespaces, with TLS, on five cor
 | | **Packing** | 4.0, 2.8 | 0.80 |
 | Not limited | Packing, with twice as many busy processes as cores | | 96 to 100% of the bytes |
 
+A dataframe's shuffle of 0.2 GB, on links of 12.5 MB/s, had only a tenth of its bytes packed away. That was not looked into.
+
 Both early forms were wrong guesses. Sea hardly shrinks and land vanishes, so one piece says little of the next. And a worker's slots are busiest just as it asks for the next bundle, since the last one has just arrived.
 
 ## Judging slow links

@@ -82,6 +82,12 @@ def test_only_many_small_chunks_with_tiny_pieces_are_joined(count, steps, side, 
         assert inputs_of_splits(maps.rechunk((-1, side, side))) == [together] * (count // together)
 
 
+def test_a_split_is_no_larger_than_the_user_lets_dask_make_a_chunk():
+    with exchanging(), dask.config.set({"array.chunk-size": "3MB"}):
+        rows = da.zeros((20_000, 125_000), chunks=(1, -1))
+        assert max(inputs_of_splits(rows.rechunk((-1, 10)))) == 3
+
+
 def numbered(fails_at, block_id=None):
     if block_id[0] == fails_at:
         raise ZeroDivisionError("no such day")
@@ -93,11 +99,12 @@ def series(fails_at):
     days = da.map_blocks(numbered, fails_at, chunks=chunks, meta=np.empty((0, 0)), name="day")
     columns = days.rechunk((-1, 1))
     assert set(inputs_of_splits(columns)) == {2}
-    return columns
+    return days, columns
 
 
 def test_on_a_cluster_the_answer_is_exact_and_an_error_names_the_users_chunk(client):
-    assert np.array_equal(series(-1).compute(), np.arange(4100 * 60.0).reshape(4100, 60))
+    assert np.array_equal(series(-1)[1].compute(), np.arange(4100 * 60.0).reshape(4100, 60))
+    days, columns = series(1501)
     with pytest.raises(ZeroDivisionError) as caught:
-        series(1501).compute()
-    assert caught.value.key == ("day", 1501, 0)
+        columns.compute()
+    assert caught.value.key == (days.name, 1501, 0)

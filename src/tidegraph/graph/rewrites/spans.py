@@ -15,7 +15,9 @@ from dataclasses import dataclass
 from itertools import accumulate, groupby
 from typing import Final, NamedTuple
 
+import dask.config
 import numpy as np
+from dask.utils import parse_bytes
 
 from tidegraph.graph.rewrites.buffers import Offsets, bounds_of
 from tidegraph.graph.rewrites.views import Chunks
@@ -99,7 +101,8 @@ def with_neighbours_joined(
     chunk, total = (max(1, itemsize * math.prod(map(of, old))) for of in (max, sum))
     wanted = math.ceil(_AMPLE_PIECE * count_pieces(old, new) / total)
     spared = math.prod(map(count_splits, axes)) // _FEWEST_SPLITS
-    if (each := min(wanted, spared, _JOINED_BYTES // chunk, _MOST_JOINED)) < 2:
+    room = min(_JOINED_BYTES, parse_bytes(dask.config.get("array.chunk-size")))
+    if (each := min(wanted, spared, room // chunk, _MOST_JOINED)) < 2:
         return axes
     options = [_joined(spans, each) for spans in axes]
     gains = [round(count_splits(a) / count_splits(b)) for a, b in zip(axes, options, strict=True)]
