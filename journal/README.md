@@ -50,6 +50,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Huge pages, and what an executor keeps](huge-pages.md)
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
+- [Cones: one task for the work on a few chunks](cones.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
 - [Exact shortcuts in means, groups and quantiles](shortcuts.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
@@ -106,6 +107,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [Rebuilding the scheduler around a plan](rebuilt-scheduler.md)
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
+- [Thousands of jobs, outside the core](thousands-of-jobs.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [Parcels: a design, not yet built](parcels.md)
 - [A second process for a large cluster's sockets](switchboard.md)
@@ -124,6 +126,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Keeping slots: why a graph got less than its share](keeping-slots.md)
+- [Side slots: where a small graph's slowest seconds went](side-slots.md)
 - [Why chaos missed its bound](why-chaos-missed-its-bound.md)
 - [Admitting graphs by the room that they need](room.md)
 - [Pinning a graph with `resources=`](pinned-graphs.md)
@@ -133,6 +136,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Fewer new pages: segments, the heap, splits and spill files](pages-of-values.md)
+- [Tiles: a task's calls, on a part of the chunk at a time](tiles.md)
 - [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Large values move in threads, outside TLS](sealed-transfers.md)

@@ -328,7 +328,7 @@ PUBLIC: Final = (
     *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
     *_each("pandas.read_", "excel feather pickle xml"),
-    *_each("numpy.", "load loadtxt genfromtxt fromregex memmap.__new__"),
+    *_each("numpy.", "load loadtxt genfromtxt fromregex fromfile memmap.__new__"),
     *_each("pyarrow.", "read_table read_metadata read_schema ParquetFile.__init__ dataset"),
     *_each("pyarrow.", "read_csv open_csv ParquetDataset.__init__"),
     *_each("", "h5py.File.__init__ tables.open_file rasterio.open sqlalchemy.create_engine"),
@@ -400,6 +400,7 @@ SPEEDUPS: Final = (
         "sharing compiled kernels",
         _each("numbagg.", "NumbaBase.gufunc groupndreduce.gufunc ndreduce.gufunc"),
     ),
+    Speedup("reducing groups in tiles", ("numbagg.groupndreduce.__call__",)),
     Speedup("warming executors", ("numba._DispatcherBase.add_overload",)),
     Speedup(
         "waiting out errors of S3",
@@ -413,7 +414,16 @@ SPEEDUPS: Final = (
             "aiohttp.ClientSession._request",
         ),
     ),
-    Speedup("fitting unseeded models at once", _each("sklearn.", "BaseLibSVM.fit ElasticNet.fit")),
+    Speedup(
+        "running calls that hardly use what they draw at once",
+        (
+            *_each("sklearn.", "BaseLibSVM.fit BaseHistGradientBoosting.fit _fit_liblinear"),
+            *_each("sklearn.enet_coordinate_", "descent descent_gram descent_multi_task"),
+            *_each("sklearn.", "enet_coordinate_descent_sparse sparse_enet_coordinate_descent"),
+            *_each("scipy.", "BarycentricInterpolator.__init__ _onenormest_m1_power"),
+        ),
+    ),
+    Speedup("telling a seed from one by chance", ("numpy.RandomState",)),
     Speedup(
         'joblib\'s backend "dask"', _each("joblib.", "parallel_config.__init__ Parallel.__init__")
     ),

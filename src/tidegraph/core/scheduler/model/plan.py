@@ -152,6 +152,7 @@ class Cuts:
     spent: int = 0
     too_costly: bool = False  # the last one considered cost more than all the work could pay for
     losses: int = 0  # ``Tally.losses`` when the newest was taken
+    destroyers: int = 0  # and likewise ``Attempts.destroyers``
     frontier: int = 0  # the values that unfinished tasks read, at the last look
     mended: int = 0  # and when their backups were last replaced
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
@@ -317,6 +318,7 @@ class Pool:
     ticks: int = 0
     tended_at: int = -1  # ``Cluster.roster`` when the dormant graphs last had their chores
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
+    vain_thefts: dict[int, int] = field(default_factory=dict)  # in this step, by graph
     full_ticks: int = 0
     vain_endings: int = 0  # of graphs that held nothing, since every worker became full
     share: Share = field(default_factory=Share)  # the front of the users' queue
