@@ -78,3 +78,4 @@ The reads are made by the holder's one process, while the work would have been s
 ## What is left
 
 In a sample of the executors, new pages for splits took 116 parts, Dask's `concatenate3` in merges 52, cutting 32 and taking pieces from bundles 29.
+In a later night on 100 machines, the two kinds that rechunk took 2,344 of the executors' 9,758 s. Cutting was 208 of them, taking pieces 196, and new pages over 365. Splits that stay in memory need new pages, whatever their size.

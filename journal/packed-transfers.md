@@ -40,6 +40,24 @@ A dataframe's shuffle of 0.2 GB, on links of 12.5 MB/s, had only a tenth of its 
 
 Both early forms were wrong guesses. Sea hardly shrinks and land vanishes, so one piece says little of the next. And a worker's slots are busiest just as it asks for the next bundle, since the last one has just arrived.
 
+## On 100 machines
+
+Over the nights of one cluster, 104 of 1,001 GB were packed away, where the codec could have spared about 370. That is about the share that crosses while slots are idle.
+Those machines' network is a tunnel, which with the kernel takes 7.6 processor seconds a GB. So packing on busy machines too should save about 4% of their processor time, by an estimate. It was not tried: with a real network card it would cost a busy machine about 0.35 s a GB.
+
+## New pages for what arrives
+
+Getting, mapping and unmapping pages was a sixth of the workers' samples there. Decrypting into a warm buffer and writing that to the segment needs no mapping. These are processor seconds a GB for eight threads, with decryption and freeing, as medians of three.
+
+| Value, MiB | 1 | 3 | 4 | 7 | 16 |
+|---|---|---|---|---|---|
+| Mapped, as now | 1.99 | 1.27 | 0.44 | 0.75 | 0.45 |
+| Written | 1.23 | 1.13 | 1.02 | 1.16 | 1.05 |
+| Written, to huge pages | 1.11 | 0.87 | 0.69 | 1.17 | 1.02 |
+
+It gains only where most pages are small, which would be under 1% of the night, so it was not built.
+Using bundles' segments again might give up to 2%, and was not tried. By a reading of the code, three things prevent it: a pool keeps 64 where a group has 100, it keeps them for two ticks, and a segment that another executor still maps is freed rather than tried again.
+
 ## Judging slow links
 
 Ballast is never packed. What a machine is seen to take in counts the bytes on the wire, so that a compressible value makes no link a standard for others. A fetch's progress counts unpacked bytes, so that a quick link which carries zeros does not seem to trickle.
