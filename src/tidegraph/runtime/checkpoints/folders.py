@@ -18,7 +18,7 @@ from typing import Final
 
 from tidegraph.net.auth.seals import Seals
 from tidegraph.runtime.checkpoints.packs import PackName, graph_folder
-from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.checkpoints.threads import BRIEFLY, DaemonPool
 
 logger = logging.getLogger(__name__)
 
@@ -72,8 +72,8 @@ class Folders:
         self._begun: set[int] = set(resumed)  # graphs that may have a folder
         self._making: set[int] = set()
         self._marking: asyncio.Task[None] | None = None
-        self._namer = DaemonPool(1, "tidegraph-folders")  # one thread, which keeps the order
-        self._deleter = DaemonPool(1, "tidegraph-delete")  # slow work, which must not hold that up
+        self._namer = DaemonPool(1, "tidegraph-folders", BRIEFLY)  # one, which keeps the order
+        self._deleter = DaemonPool(1, "tidegraph-delete", BRIEFLY)  # slow, and must not delay that
         self._unwanted: set[Path] = set()
         self._cleaning: asyncio.Task[None] | None = None
         self._start = self._loop.create_task(self._remove_leftovers())

@@ -6,11 +6,14 @@ from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, Final, TypeVar
 
 from tidegraph.runtime.checkpoints.packs import Progress
 
 T = TypeVar("T")
+
+BRIEFLY: Final = 0.5
+"""A ``linger`` for pools that a drain gives thousands of short calls."""
 
 
 class DaemonPool(Executor):
@@ -68,7 +71,7 @@ class Lane:
     """Threads for one purpose. A call fails once none of them has got anywhere for a while."""
 
     def __init__(self, threads: int, name: str, patience: float) -> None:
-        self._pool = DaemonPool(threads, name)
+        self._pool = DaemonPool(threads, name, linger=BRIEFLY)
         self._patience = patience
         self._steps = 0
 

@@ -79,7 +79,8 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         g.unaccounted = not is_known or bool(g.any_flags & SIDE_EFFECTS)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
         g.copies.awaited_since = g.heard_at = s.now
-        g.unsynced = 0
+        if g.unsynced:
+            g.unsynced = 0
         g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
@@ -94,7 +95,16 @@ def go_on(s: Cluster) -> None:
         for g in s.graphs.values():
             if g.unaccounted or not s.returning:
                 g.unaccounted = False
-                s.changed[g.id] = s.unblocked[g.id] = g
+                if not _only_keeps_results(s, g):
+                    s.changed[g.id] = s.unblocked[g.id] = g
+
+
+def _only_keeps_results(s: Cluster, g: Graph) -> bool:
+    """Then a restart has held nothing of it back. Rousing thousands would slow every tick."""
+    repairs = g.repairs
+    is_done = g.id in s.dormant and not g.tally.outputs_left and g.tally.done == len(g.state)
+    has_stops = repairs.stopping or repairs.stops or repairs.replaced or repairs.finishing
+    return is_done and not (has_stops or repairs.going_on or g.lending.watchers)
 
 
 def _list_by_worker(s: Cluster, g: Graph) -> None:
@@ -181,14 +191,17 @@ def _reconcile(
             copies.insist(s, g, task)  # it may have become the holder while it was away
         here.pop(name, None)
         coming.pop(name, None)
+    if found:
+        g.load_on(w.id)  # so that it hears of the graph's end, and its death lifts the fence
+    differs = copied.tasks or dropped.tasks or here or coming or runs or has.stopping
+    if not differs and _only_keeps_results(s, g) and (g.id, w.id) not in g.user.finishing:
+        return
     reports.on_copied(s, w, g, copied)
     reports.on_dropped(s, w, g, dropped)
     if here or coming:
         s.counters["stray values released"] += len(here) + len(coming)
         s.release(w.id, g, [*here, *coming])
 
-    if found:
-        g.load_on(w.id)  # so that it hears of the graph's end, and its death lifts the fence
     _cancel_strays(s, w, g, list(runs), has.stopping)
     if found and g.is_failing:
         s.outbox(w.id).append(Halt(g.id))
@@ -221,7 +234,8 @@ def on_client_rejoined(s: Cluster, client: Client, rejoined: ClientRejoined) -> 
     for g in s.graphs.values():
         if g.id in wanted:
             g.unattended = False
-            s.unblocked[g.id] = g
+            if not _only_keeps_results(s, g):
+                s.unblocked[g.id] = g
         if g.client == client.id and g.admitted and not g.flags:
             s.tell_client(client.id, Admitted(g.id))
     for graph in rejoined.graphs:

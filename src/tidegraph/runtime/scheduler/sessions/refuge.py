@@ -25,7 +25,7 @@ from tidegraph.protocol.wire import (
     RelayPull,
     RelayRefused,
 )
-from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.checkpoints.threads import BRIEFLY, DaemonPool
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.state.files import pack_name
@@ -78,7 +78,7 @@ class Refuge:
     ) -> None:
         self._core, self._origin, self._keys, self._relay = core, origin, keys, relay
         self._kept = kept
-        self._pool = DaemonPool(_THREADS, "tidegraph-refuge")
+        self._pool = DaemonPool(_THREADS, "tidegraph-refuge", linger=BRIEFLY)
         self._graph_of: dict[int, int] = {}  # by pack
         self._packs_of: dict[int, set[int]] = {}  # by graph
         for g in core.graphs.values():

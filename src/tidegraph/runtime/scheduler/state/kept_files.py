@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final, TypeVar
 
-from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.checkpoints.threads import BRIEFLY, DaemonPool
 from tidegraph.runtime.scheduler.state.files import kept_graph
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, sync_path
 from tidegraph.runtime.scheduler.state.mirror import NoMirror, copy_file
@@ -43,7 +43,7 @@ class KeptFiles:
         self, state: Path | None, mirror: NoMirror, keys: Sequence[bytes], origin: int
     ) -> None:
         self._state, self._mirror, self._keys, self._origin = state, mirror, keys, origin
-        self._pool = DaemonPool(_THREADS, "tidegraph-kept")
+        self._pool = DaemonPool(_THREADS, "tidegraph-kept", linger=BRIEFLY)
         self._inspector = DaemonPool(2, "tidegraph-kept-checks")
         self._checker = DaemonPool(1, "tidegraph-mending")
         self._wanted: set[str] = set()

@@ -48,17 +48,19 @@ class Writer:
     def __init__(
         self, path: Path, key: bytes, origin: int, graph: int, names: bytes, sizes: bytes
     ) -> None:
-        index = msgspec.msgpack.encode(_Index(origin, graph, names, sizes))
+        self._key, self._index = key, _Index(origin, graph, names, sizes)
         self._path, self._draft = path, path.with_name(f"{path.name}.{secrets.token_hex(4)}.part")
-        check, self._seed = _sign(key, index)
         self._blocks = 0
         self._lock = threading.Lock()  # it may be closed while a write that was given up goes on
         self._pending = bytearray()
         self._file, self._is_closed = -1, False
-        self._head = _HEAD.pack(len(index), check) + index
+        self._head = self._seed = b""
 
     def open(self) -> None:
         """Apart from making it, so that whoever gives up waiting has something to close."""
+        index = msgspec.msgpack.encode(self._index)
+        check, self._seed = _sign(self._key, index)
+        self._head = _HEAD.pack(len(index), check) + index
         with self._lock:
             if not self._is_closed:
                 self._file = os.open(self._draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)

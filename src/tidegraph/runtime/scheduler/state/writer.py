@@ -67,6 +67,7 @@ _HUNG_SECONDS: Final = 30.0  # a sync that takes longer is no reason for a clien
 _CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
 _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
+_DRAINING_REPLAY_SECONDS: Final = 30.0  # while all workers drain, whose saves need the disk more
 _QUIET_REPLAY_SECONDS: Final = 1.0  # or this long, once there is little else to do
 _QUIET_SHARE: Final = 0.1  # of the time since the last tick, in steps
 _SNAPSHOT_PRICE: Final = 4  # seconds that such a snapshot may take for each that it spares
@@ -543,9 +544,7 @@ class StateWriter(NoState):
         self._folder.news = hearing.news_of(self._core)
         self._tell_impatient()
         now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
-        (since, before), self._ticked = self._ticked, (now, self._replay_seconds)
-        is_quiet = self._replay_seconds - before < _QUIET_SHARE * (now - since)
-        worthwhile = max(_QUIET_REPLAY_SECONDS, self._snapshot_seconds / _SNAPSHOT_PRICE)
+        longest_replay = self._longest_replay(now)
         if self._snapshot is not None or self._closed:
             return
         if (now < self._retry_at or slow) and not self._moving:
@@ -553,8 +552,7 @@ class StateWriter(NoState):
         if (
             not self._resumable
             or len(self._logs) > 1
-            or self._replay_seconds > _REPLAY_SECONDS
-            or (is_quiet and self._replay_seconds > worthwhile)
+            or self._replay_seconds > longest_replay
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
             or self._room.is_tight()
@@ -564,6 +562,16 @@ class StateWriter(NoState):
             or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
         ):
             self._snapshot = self._loop.create_task(self._save())
+
+    def _longest_replay(self, now: float) -> float:
+        """Ask at each tick."""
+        (since, before), self._ticked = self._ticked, (now, self._replay_seconds)
+        if (workers := self._core.workers) and all(map(self._core.leaving.__getitem__, workers)):
+            return _DRAINING_REPLAY_SECONDS
+        if self._replay_seconds - before >= _QUIET_SHARE * (now - since):
+            return _REPLAY_SECONDS
+        worthwhile = max(_QUIET_REPLAY_SECONDS, self._snapshot_seconds / _SNAPSHOT_PRICE)
+        return min(worthwhile, _REPLAY_SECONDS)
 
     async def take_snapshot(self) -> None:
         while self._snapshot is not None and not self._snapshot.done():
