@@ -10,7 +10,7 @@ import itertools
 import math
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from pathlib import Path
 from typing import Any, Final
 
@@ -75,6 +75,7 @@ _TICK_SECONDS: Final = 0.2
 
 _COUNTERS_SECONDS: Final = 1.0
 _COUNTERS_A_SECOND: Final = 300  # from all the workers together
+_PATIENCE_PER_PEER, _LONGEST_PATIENCE = 0.003, 0.3  # seconds, for what is only to be shown
 _MOUNTS_SECONDS: Final = 0.9
 _IDLE_SECONDS: Final = 1.0
 _IDLE_EXECUTORS_SHARE: Final = 0.25  # of the memory that everything else leaves free
@@ -121,7 +122,7 @@ class Incarnation:
         self._durable = durable = bool(welcome.state_dir)
         settings = io.WorkerSettings(self.worker, config.slots, limit, welcome.lease, durable)
         self._core = LoggedCore(WorkerCore, settings, self.epoch, config.log)
-        self._activity = ActivityRecorder(self._core.core, dialer.send, self._printed)
+        self._activity = ActivityRecorder(self._core.core, self._send_soon, self._printed)
         self._profiling = asyncio.Lock()
         self._analysts_turn = asyncio.Lock()
         self._batches: dict[int, io.Execute] = {}  # each slot's latest
@@ -129,6 +130,7 @@ class Incarnation:
         self._runs_finished = 0
         self._stepping = False
         self._outbox: list[Record] = []
+        self._has_news = False  # so the outbox goes at the step's end
         self._held: list[control.WorkerMessage] = []
         self._uploads: deque[tuple[float, wire.Uploaded]] = deque()  # that a restart could lose
         self._wake_at = math.inf
@@ -238,6 +240,7 @@ class Incarnation:
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
+        self._outbox.clear()
         for graph, names in self._kept().items():
             self._remains.keep(graph, self._store.whereabouts(names))
         self._store.close()
@@ -269,7 +272,7 @@ class Incarnation:
         self._packs.place = _place_in(welcome)
         self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
         self._watch_storage()
-        self._held, self._counters = [], {}
+        self._outbox, self._held, self._counters = [], [], {}
         self._preloaded = frozenset()
         self._mounts = wire.Mounts({})
         for _, upload in self._uploads:
@@ -413,7 +416,8 @@ class Incarnation:
                 at_fault = [instruction]
                 _PERFORM[type(instruction)](self, instruction)
             at_fault = []
-            self._flush()
+            if self._has_news:
+                self._flush()
             while self._dropped:
                 self._drop_graph(self._dropped.pop())
         except Exception as error:
@@ -575,6 +579,7 @@ class Incarnation:
         values: list[Any] = [self._store.memory[value] for value in upload.assignments]
         message = wire.Uploaded(upload.graph, upload.assignments, list(map(bytes, values)))
         self._outbox.append(message)
+        self._has_news = True
         if self._durable:
             self._uploads.append((clock(), message))
         if sum(map(len, values)) > wire.PIECE_BYTES // 16:
@@ -583,6 +588,7 @@ class Incarnation:
     def _report(self, report: io.Report) -> None:
         self._activity.reported(report.messages)
         self._held += report.messages
+        self._has_news = not report.held  # uploads are of no use before their reports
         if not report.held:
             self._outbox += control.joined(self._held) if len(self._held) > 1 else self._held
             self._held = []
@@ -642,9 +648,16 @@ class Incarnation:
     # The stream to the scheduler.
 
     def _flush(self) -> None:
+        self._has_news = False
         if self._outbox:
             outbox, self._outbox = self._outbox, []
             self._dialer.send(outbox)
+
+    def _send_soon(self, messages: Iterable[Record]) -> None:
+        """With the next report, if one comes soon. Frames are most of what many workers cost."""
+        self._outbox += messages
+        patience = min(_PATIENCE_PER_PEER * len(self._core.core.peers), _LONGEST_PATIENCE)
+        self._loop.call_later(patience, self._flush)
 
     def _send(self, message: Record) -> None:
         if not self._closed:
@@ -847,7 +860,7 @@ class Incarnation:
         }
         if counters != self._counters:
             self._counters, self._counted_at = counters, now
-            self._send(wire.WorkerCounters(counters))
+            self._send_soon([wire.WorkerCounters(counters)])
 
 
 def _as_fetched(fetch: int, arrived: dict[int, Stored]) -> io.Fetched:
