@@ -38,7 +38,7 @@ from tidegraph.core.scheduler.safety import (
     suspending,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
-from tidegraph.core.scheduler.tuning import DRAIN_SECONDS, PACE_SECONDS
+from tidegraph.core.scheduler.tuning import DRAIN_SECONDS, GRAPHS_PER_SLICE, PACE_SECONDS
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
@@ -297,8 +297,8 @@ class SchedulerCore(Cluster):
         return is_due
 
     def _repair_some(self) -> None:
-        budget = self.settings.slice_size
-        while self.repairing and budget > 0:
+        budget, graphs = self.settings.slice_size, GRAPHS_PER_SLICE
+        while self.repairing and budget > 0 and (graphs := graphs - 1) >= 0:
             g = self.repairing.pop(next(iter(self.repairing)))
             self.rouse(g)
             repairs = g.repairs

@@ -105,6 +105,7 @@ def _audit_workers(s: Cluster) -> None:
 def _audit_dormant(s: Cluster) -> None:
     check(sorted([*s.awake, *s.dormant]) == sorted(s.graphs), "a graph is not listed once")
     check(s.dormant_bytes == sum(s.dormant.values()), "the dormant graphs' bytes are miscounted")
+    check(all(s.first_expiry <= x.expires for x in s.detached.values()), "an expiry is overlooked")
     lines = s.pool.lines.values()
     check(sorted(chain(*lines)) == sorted(s.pool.in_line.values()), "the lines are out of step")
     check(s.graphs.keys() >= s.pool.in_line.keys(), "a graph that has gone is in line")

@@ -54,6 +54,7 @@ class Cluster:
     sheltered_bytes = 0  # of all graphs' packs in the refuge
     active_ticks = 0  # at which some worker was accepting work
     dormant_bytes = 0
+    first_expiry = -NEVER  # no record in ``detached`` expires sooner
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:
@@ -145,6 +146,9 @@ class Cluster:
         if g.id in self.dormant:
             self.dormant_bytes -= self.dormant.pop(g.id)
             self.awake[g.id] = g
+
+    def expire(self, record: Detached, when: float) -> None:
+        record.expires, self.first_expiry = when, min(when, self.first_expiry)
 
     def absence(self, g: Graph) -> int:
         """The ticks left for a worker that was given up to bring its values back."""

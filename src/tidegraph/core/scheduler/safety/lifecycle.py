@@ -389,7 +389,7 @@ def _announce(s: Cluster, g: Graph) -> None:
     s.must_sync = True
     s.admission_due = True
     if g.submit.keep_seconds and g.id not in s.detached:
-        s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, None)
+        _detach(s, g, s.now + g.submit.keep_seconds)
     s.stirred[g.id] = g
     if g.submit.persist or g.submit.keep_seconds:
         imports.end_holds(s, g)
@@ -411,6 +411,11 @@ def _announce(s: Cluster, g: Graph) -> None:
         columns = assignments.tobytes(), holders.tobytes(), sizes.tobytes()
         chunk = Outputs(g.id, offset, len(outputs), *columns, peers, g.request, g.shelf.problem)
         s.tell_client(g.client, chunk)
+
+
+def _detach(s: Cluster, g: Graph, expires: float) -> None:
+    s.detached[g.id] = Detached(g.user, expires, g.failure)
+    s.first_expiry = min(expires, s.first_expiry)
 
 
 def _is_safe(s: Cluster, g: Graph) -> bool:
@@ -480,7 +485,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         s.must_sync = True
         if g.submit.keep_seconds:
             expires = min(s.now + g.submit.keep_seconds, g.setback.expires if told else NEVER)
-            s.detached[g.id] = Detached(g.user, expires, g.failure)
+            _detach(s, g, expires)
             s.afterwards.append(DeleteFiles(g.id))
             return
         if s.settings.durable and g.client:
@@ -512,7 +517,7 @@ def on_revoked(s: Cluster, graph: int) -> None:
         stopping.cancel(s, g)
         stopping.on_kill_requested(s, g, KillRequested(graph))
     elif (record := s.detached.get(graph)) is not None:
-        record.expires = s.now
+        s.expire(record, s.now)
 
 
 def excuse_stall(s: Cluster, seconds: float) -> None:
@@ -527,6 +532,9 @@ def tend_detached(s: Cluster) -> None:
     s.changed.update((g.id, g) for g in unannounced if g.submit.keep_seconds)
     for done in [g for g in s.awake.values() if g.reported and g.failure is None]:
         shelving.begin(s, done)
+    if s.now < s.first_expiry:
+        return
+    s.first_expiry = min([record.expires for record in s.detached.values()], default=NEVER)
     for graph in [graph for graph, record in s.detached.items() if record.expires <= s.now]:
         g = s.graphs.get(graph)
         if g is None:

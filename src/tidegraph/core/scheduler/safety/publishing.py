@@ -64,7 +64,7 @@ def take_name(
     s.datasets = listed(s)
     if old := s.datasets.get(key := (g.user.name, publication.name)):
         if old.graph not in s.graphs:
-            s.detached[old.graph].expires = s.now
+            s.expire(s.detached[old.graph], s.now)
         elif publication.replaces:
             close(s, s.graphs[old.graph])
         else:
