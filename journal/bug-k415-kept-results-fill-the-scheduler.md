@@ -6,8 +6,8 @@
 
 **Cause.** Some twenty loops walk every graph at each tick. With 10,000 kept futures a walk took about 25 ms and a tick 0.6 s, on busy cores.
 
-**Open.** Each graph's own chores now take turns, and the loops of each step look only at `Cluster.working`. That was enough for a drain of 3,000 futures (J403). Of 10,000, a drain saved 2,598 in its grace, on busy cores. Each pack also costs two syncs.
+**Fix.** A tick looks [only at the graphs that are awake](only-awake-graphs.md), and so does [the rest of the process](thousands-of-jobs.md). With 20,000 ended jobs an idle scheduler used 3.4% of a busy core.
 
-**What to try.** Give the loops of a tick a set of the graphs that are awake: those that are not at rest, and a hundred of the others in turn. A graph wakes when it is changed, stirred, unblocked or under repair.
+**Open.** A drain of 10,000 futures has little time to spare on busy cores. [The measurements](thousands-of-jobs.md#a-drain-of-10000-futures) say what to try.
 
-**Script.** `tests/bugs/found_in_0_4/scale/kept_results_saturate_the_scheduler.py`, by hand.
+**Tests.** `tests/scheduler/test_many_graphs.py` and `test_many_jobs.py` count the visits. `tests/bugs/found_in_0_4/scale/kept_results_saturate_the_scheduler.py` is run by hand.

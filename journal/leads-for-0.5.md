@@ -138,7 +138,7 @@ Use `tests/upgrade/make_states.py` with CI's own Python patch release (3.11.7, a
 
 ## The scheduler
 
-- With 10,000 kept futures, a drain does not save them all in its grace. [K415](bug-k415-kept-results-fill-the-scheduler.md) has what to try.
+- With 10,000 kept futures, a drain on busy cores may not save them all in its grace. [K415](bug-k415-kept-results-fill-the-scheduler.md) has what to try.
 - The simulator never sends `Backlog` or `Unread`, and no planted bug covers the new rules of drains.
 - The fixes for K411 to K414 and H411 to H414 have run on one machine only. With K413's, ten idle workers still made the merges 1.7 times as slow, on busy cores.
 - A worker that drains with no scheduler saves only kept graphs, and so not the results of other graphs' finished writers.
