@@ -230,6 +230,10 @@ class Running(Record):
     batch: list[int] = []  # the unreported tasks on its slot, once it has run for long
 
 
+LONGEST_TENURE: Final = 8.0
+"""A user who has had no slot for 10 s is given one."""
+
+
 class Pong(Record):
     ping_sent: float
     sent: float
@@ -244,6 +248,7 @@ class Pong(Record):
     disk: int = -1  # as in ``MemorySampled``
     disk_lag: float = 0.0  # seconds by which its spills are behind those of a barely usable disk
     quick_disk: bool = False  # its last spill was far ahead of them
+    tenure: float = 0.0  # seconds for which a client keeps a slot, since a change is so slow
 
 
 class Flow(Record):

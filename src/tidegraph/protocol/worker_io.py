@@ -50,6 +50,7 @@ class Executed(Record):
     undone: list[int] = []  # they finished, but in a unit that ended with the one that ``raised``
     current: int = 0  # a run that is taking long, and is not the first of its unit
     unseen: int = 0  # an ``Unseen``, of what was ``raised``
+    restarted: bool = False  # its executor is new, and one of its client's was ended for room
 
 
 class ExecutorDied(Record):

@@ -7,7 +7,7 @@ once, at the end of every step, from the state alone, so no handler can forget a
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
-from tidegraph.core.worker import abandoning, bundles, fetching, memory, rejoining, running
+from tidegraph.core.worker import abandoning, bundles, fetching, memory, rejoining, running, tenure
 from tidegraph.core.worker.holdings import disown
 from tidegraph.core.worker.state import ASKING, NEVER, WorkerState
 from tidegraph.protocol import control, worker_io
@@ -173,6 +173,7 @@ class WorkerCore(WorkerState):
 def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     runs = running.in_progress(w)
     pong = control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled, runs, disk=w.disk)
+    pong.tenure = tenure.current(w)
     w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:

@@ -3,7 +3,7 @@
 from heapq import heappop, heappush
 from typing import Final
 
-from tidegraph.core.worker import bundles, crowding, memory, needs, side_slots, units
+from tidegraph.core.worker import bundles, crowding, memory, needs, side_slots, tenure, units
 from tidegraph.core.worker.abandoning import (
     GATHERED_GRACE,
     abandon,
@@ -255,7 +255,8 @@ def start_runs(w: WorkerState) -> None:
     waiting: dict[int, Lane] = {}
     awaited: set[str] = set()
     while free and w.turns:
-        lane = w.turns.pop(_next_turn(w))
+        kept = tenure.tenant(w, free) if w.now < w.tenure_until else None
+        lane = w.turns.pop(kept.graph if kept else _next_turn(w))
         usable = min(len(free), _slots_left(w, lane.user)) if w.allotted else len(free)
         if usable <= 0 or (w.resources and needs.must_wait(w, lane, awaited, len(free))):
             waiting[lane.graph] = lane
@@ -419,7 +420,9 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             lane.passed_by / 1e6,
         )
     )
-    lane.passed_by, lane.side_at, slot.client = 0, NEVER, client_of(lane.graph)
+    lane.passed_by, lane.side_at = 0, NEVER
+    if slot.client != (client := client_of(lane.graph)):
+        slot.client, slot.client_since = client, w.now
 
 
 def on_grant(w: WorkerState, grant: Grant) -> None:
@@ -435,6 +438,7 @@ def on_grant(w: WorkerState, grant: Grant) -> None:
 def on_executed(w: WorkerState, news: Executed) -> None:
     slot = w.slots[news.slot]
     if news.assignments:
+        tenure.note_runs(w, slot, news)
         slot.since = w.now
         _finish(w, slot, news)
     if news.current:

@@ -220,6 +220,7 @@ class Lane:
         self.senior_since: dict[int, float] = {}  # by task: see ``crowding``
         self.halted = 0  # runs up to this one are handed back, unless they have started
         self.side_at = NEVER  # when it will have waited long enough: see ``side_slots``
+        self.usual_micros = 0  # of a recent run that started no executor again
         self.bulky = False  # it has large values: see ``units``
         self.unit, self.retried, self.prompt = 0, False, False  # as in the latest ``Assign``
 
@@ -233,6 +234,7 @@ class Slot:
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
         self.current = 0  # the one of them that is under way, if that is known not to be the first
+        self.client_since = 0.0  # when it last changed its client
         self.since = 0.0  # when that had its turn
         self.reserved: Run | None = None  # held for a run that awaits its grant
         self.memory = 0
@@ -331,6 +333,8 @@ class WorkerState:
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn
         self.side_at = NEVER  # the earliest of the lanes' that may have one
         self.lengthy: set[str] = set()  # users whose latest prompt runs were long
+        self.tenure = self.tenure_until = 0.0  # see ``tenure``
+        self.wasted = self.wasted_at = 0.0  # seconds lately spent on restarts, as of then
         self.reported_at = -NEVER
         self.hurry_at = NEVER  # from when those reports go at once if work is running low
         self.low_water = 0  # they go once no more runs than this are left

@@ -10,9 +10,11 @@ from the pool, which all slots share. The worker's core knows nothing of this.
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import secrets
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, Final, Protocol
@@ -93,7 +95,8 @@ _WARM_SECONDS: Final = 1800.0  # for which executors wait for a user's next scri
 _MOST_WARM: Final = 4  # for each slot
 _DISUSED_SECONDS: Final = 5.0
 _MOST_DISUSED: Final = 2  # for each slot, of those that are smaller than the next
-_RETURNED_SECONDS: Final = 600.0  # instead, for a client that has had to start one again
+_DEAR_SECONDS: Final = 600.0  # instead, if it was slow, or its client has had to start one again
+_SLOW_SECONDS: Final = 1.5  # for a first batch, which may have imported something
 _CHEAP_BELOW: Final = 100_000_000  # a larger one has probably imported or compiled a lot
 _SHARED_SHARE: Final = 1 / 3  # of a small worker's limit: the most for preloaded libraries
 _ROOMY_BYTES: Final = 512 << 20  # for the heaps of those that are yet to be put back
@@ -135,10 +138,13 @@ class Executor:
         self.is_entering = False  # it is becoming its variant, which may fail or hang
         self.last_words = b""  # meanwhile
         self.is_busy = False
+        self.is_restart = False  # as in ``Executed``, until it has been said
         self.used = False  # a batch has ended
+        self.was_slow = False  # the first one
         self.warmed_after: Script | None = None
         self.awaits_blob = False
         self.subprocesses = Subprocesses()
+        self._sent_at = math.inf  # its latest batch
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
         self._writer: Run | None = None  # the latest run of its batch to have had files
@@ -174,7 +180,7 @@ class Executor:
         self.child.send(pack(self._encoder, message))
 
     def send_batch(self, batch: Batch) -> None:
-        self.graph, self.is_busy = batch.graph, True
+        self.graph, self.is_busy, self._sent_at = batch.graph, True, clock()
         if edition := self._pool.blobs.files.editions.get(self.client):
             batch = msgspec.structs.replace(batch, edition=edition)
         if heirs := self._pool.blobs.files.heirs.get(batch.graph):
@@ -207,6 +213,7 @@ class Executor:
     def end_batch(self) -> None:
         self._answer_acts()
         self.handover.end_batch()
+        self.was_slow |= not self.used and clock() > self._sent_at + _SLOW_SECONDS
         self.worked_at, self.resting, self.used = clock(), False, True
         self.is_busy = False
 
@@ -463,6 +470,7 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self._dismissed: set[int] = set()  # clients of which an executor was ended as disused
         self._returned: set[int] = set()  # those of them that then needed a new one
+        self._evicted: Counter[int] = Counter()  # by client: ended for room, and not yet replaced
         self.server = ForkServer(policy.can_work_apart, popular, self._has_room)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.mounts = Comparison(spill_dir, lambda _: None)
@@ -498,6 +506,9 @@ class ExecutorPool:
         if executor is None:
             executor = Executor(self, self, variant)
             self._living.add(executor)
+        if client >= 0 and executor.client != client and self._evicted[client]:
+            self._evicted[client] -= 1
+            executor.is_restart = True
         executor.client, executor.holder = client, holder
         return executor
 
@@ -566,6 +577,7 @@ class ExecutorPool:
         """The client has ended, and so have all its graphs."""
         self._dismissed.discard(client)
         self._returned.discard(client)
+        del self._evicted[client]
         own = [executor for executor in self._living if executor.client == client]
         for executor in own:
             executor.retired = True
@@ -653,7 +665,7 @@ class ExecutorPool:
         for newer, executor in enumerate(warm):
             if newer >= _MOST_WARM * self._slots or now - executor.worked_at > _WARM_SECONDS:
                 self._evict(executor)
-        disused = [e for e in self._idle if now > e.worked_at + self._patience(e.client)]
+        disused = [e for e in self._idle if now > e.worked_at + self._patience(e)]
         disused = [e for e in disused if not e.warmed_after]
         if len(disused) > (most := _MOST_DISUSED * self._slots):
             latest = set({e.client: e for e in self._idle}.values())
@@ -664,8 +676,9 @@ class ExecutorPool:
                 if executor.client != NO_CLIENT:
                     self._dismissed.add(executor.client)
 
-    def _patience(self, client: int) -> float:
-        return _RETURNED_SECONDS if client in self._returned else _DISUSED_SECONDS
+    def _patience(self, executor: Executor) -> float:
+        is_dear = executor.was_slow or executor.client in self._returned
+        return _DEAR_SECONDS if is_dear else _DISUSED_SECONDS
 
     def shrink_to(self, budget: int, room: int = 0) -> int:
         """End idle executors until the rest fit in this many bytes, and say what they take.
@@ -686,6 +699,7 @@ class ExecutorPool:
             largest = max(self._idle, key=sizes.__getitem__)
             ended = self._evict(largest if 2 * sizes[largest] > budget else None)
             total -= sizes[ended]
+            self._evicted[ended.client] += not ended.retired
             if ended.has_graphs and not self._has_room:
                 self._share_imports(ended, sizes[ended])
         return total

@@ -438,6 +438,8 @@ class Slot:
         self._store.add(results)
         out.reported = finished
         columns = done, sizes, fingerprints, micros, skipped
+        if done:
+            more["restarted"], self._working.is_restart = self._working.is_restart, False
         self._post(Executed(self._index, self.generation, *columns, passed_on=passed, **more))
 
     def _take_results(

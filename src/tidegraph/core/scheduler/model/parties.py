@@ -65,6 +65,7 @@ class Worker:
     disk: int = -1
     disk_lag: float = 0.0
     quick_disk: bool = False
+    tenure: float = 0.0
     running: list[Running] = field(default_factory=list)
     gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 

@@ -16,7 +16,16 @@ from tidegraph.core.scheduler.tuning import (
     SILENT_TICKS,
     TICKS_PER_LEASE,
 )
-from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
+from tidegraph.protocol.control import (
+    LONGEST_TENURE,
+    Drain,
+    Grant,
+    PeersGone,
+    Ping,
+    Pong,
+    Status,
+    StatusChanged,
+)
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
 
@@ -80,6 +89,7 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering, w.disk = pong.gathering, pong.disk
+    w.tenure = max(0.0, min(LONGEST_TENURE, pong.tenure))
     w.disk_lag, w.quick_disk = pong.disk_lag, pong.quick_disk
     if pong.notice > 0:
         w.noticed, w.grace = True, pong.notice

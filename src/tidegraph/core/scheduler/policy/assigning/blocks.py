@@ -67,6 +67,8 @@ class Block:
         if s.pool.unit_micros:
             window = min(window, windows.largest_block(s, w, g))
             self._window = min(self._window, window)
+        if w.tenure:
+            self._window = min(self._window, windows.block_for_tenure(s, w, g))
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
         typical = g.profile.typical
         self._unknown = max(typical, window // w.slots // 64) if typical else window // w.slots

@@ -80,8 +80,13 @@ def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
     return max(_plain_window(s, w), int(tuning.UNITS_PER_WINDOW * s.pool.unit_micros * slots))
 
 
+def block_for_tenure(s: Cluster, w: Worker, g: Graph) -> int:
+    """Enough to keep its share of the slots for that long, on a worker that has one."""
+    return int(1e6 * w.tenure * min(w.slots, max(1.0, g.crew.share * s.slots)))
+
+
 def _plain_window(s: Cluster, w: Worker) -> int:
-    return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
+    return max(s.pool.window_micros, int(3e6 * w.round_trip), int(2e6 * w.tenure)) * w.slots
 
 
 def observe(s: Cluster, w: Worker) -> None:
