@@ -182,6 +182,15 @@ async def test_a_client_that_has_had_to_start_one_again_keeps_them_for_longer():
         assert sum(not x.child.dying for x in (*first, *again)) == 2
 
 
+@on_loop
+async def test_nor_is_an_executor_soon_ended_whose_first_batch_was_slow(monkeypatch):
+    monkeypatch.setattr(executors, "_SLOW_SECONDS", 0.0)
+    async with Bench() as bench:
+        pids = [await bench.call(os.getpid, client=client) for client in range(1, 6)]
+        bench.executors.tick(executors.clock() + 60)
+        assert [await bench.call(os.getpid, client=client) for client in range(1, 6)] == pids
+
+
 @pytest.mark.parametrize(("memory", "is_shared"), [(600_000_000, True), (60_000_000, False)])
 @on_loop
 async def test_a_small_worker_shares_what_an_executor_had_when_it_was_ended_for_room(

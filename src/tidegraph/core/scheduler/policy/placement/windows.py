@@ -82,6 +82,8 @@ def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
 
 def block_for_tenure(s: Cluster, w: Worker, g: Graph) -> int:
     """Enough to keep its share of the slots for that long, on a worker that has one."""
+    if any(x.user is g.user and x.submit.priority < g.submit.priority for x in s.runnable.values()):
+        return window(s, w)  # or that one would get the rest
     return int(1e6 * w.tenure * min(w.slots, max(1.0, g.crew.share * s.slots)))
 
 
