@@ -69,6 +69,22 @@ def test_many_users_have_shorter_turns_so_that_none_waits_long():
     assert all(4 <= turn <= 7 for turn in bench.turns(100) or [0])
 
 
+@pytest.mark.xfail(reason="H670: every user must have a turn within 10 s", strict=True)
+def test_slots_mostly_work_however_many_users_there_are():
+    bench = Bench(16, start=1.0)
+    bench.turns(100)
+    began = bench.now
+    bench.turns(100)
+    assert 100 * SECONDS > 0.5 * (bench.now - began)
+
+
+def test_one_long_first_task_is_not_taken_for_a_slow_start():
+    bench = Bench(2, start=0.01)
+    for bench.start in [0.01, 0.01, 5.0] * 10:
+        bench.turns(1)
+    assert bench.told() == 0
+
+
 @on_loop
 async def test_only_an_executor_that_replaces_an_evicted_one_is_a_restart():
     async def is_restart(client):

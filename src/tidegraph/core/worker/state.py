@@ -334,6 +334,7 @@ class WorkerState:
         self.side_at = NEVER  # the earliest of the lanes' that may have one
         self.lengthy: set[str] = set()  # users whose latest prompt runs were long
         self.tenure = self.tenure_until = 0.0  # see ``tenure``
+        self.restarts: tuple[float, ...] = 0.0, 0.0, 0.0  # the seconds that the latest took
         self.wasted = self.wasted_at = 0.0  # seconds lately spent on restarts, as of then
         self.reported_at = -NEVER
         self.hurry_at = NEVER  # from when those reports go at once if work is running low

@@ -29,7 +29,8 @@ def note_runs(w: WorkerState, slot: Slot, news: Executed) -> None:
         lane.usual_micros = news.micros[-1]
         return
     cost = w.now - slot.since - (sum(news.micros[1:]) + lane.usual_micros) / 1e6
-    cost, before = min(max(cost, 0.0), LONGEST_TENURE), current(w)
+    w.restarts = *w.restarts[1:], min(max(cost, 0.0), LONGEST_TENURE)
+    cost, before = min(w.restarts), current(w)  # a long first task looks like a slow start
     w.wasted = cost + w.wasted * math.exp((w.wasted_at - w.now) / _RECENT_SECONDS)
     w.wasted_at = w.now
     share = w.wasted / _RECENT_SECONDS / w.settings.slots
