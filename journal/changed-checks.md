@@ -2222,6 +2222,13 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 |---|---|
 | C431's script removes the state's folder again if the running scheduler has just added a file to it | It once could not stage its case. What it demands is the same |
 
+## Side slots (0.5.0)
+
+| Change | Why |
+|---|---|
+| The simulator lets a batch use a slot that was not lent, if its graph's latest assignment was prompt. It checks that a worker has at most two such batches, and one for a user | [Side slots](side-slots.md). Any other use of an extra slot still fails, and caps are judged as before |
+| The planted bug `deleted-value-spilled` quotes the store's new lines | It is the same bug, and the same test catches it |
+
 ## Compression (0.5.0)
 
 | Change | Why |

@@ -4,6 +4,7 @@ from itertools import groupby
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.loops import on_loop
 from tests.worker import rig
 from tidegraph.core.worker import WorkerCore, tenure
@@ -23,7 +24,9 @@ class Bench:
         self.step(io.FromScheduler([control.Ping(0.0, 0.0)]))
         for user in range(users):
             columns = list(range(TASKS)), [ALONE] * TASKS, [0] * TASKS, [], [], []
-            order = control.Assign(graph_id(1 + user, 1), 1 + user * TASKS, *columns, user=f"{user}")
+            order = control.Assign(
+                graph_id(1 + user, 1), 1 + user * TASKS, *columns, user=f"{user}"
+            )
             self.step(io.FromScheduler([order]))
 
     def step(self, *stimuli):
@@ -69,13 +72,13 @@ def test_many_users_have_shorter_turns_so_that_none_waits_long():
     assert all(4 <= turn <= 7 for turn in bench.turns(100) or [0])
 
 
-@pytest.mark.xfail(reason="H670: every user must have a turn within 10 s", strict=True)
+@open_bug("H670: every user must have a turn within 10 s")
 def test_slots_mostly_work_however_many_users_there_are():
     bench = Bench(16, start=1.0)
     bench.turns(100)
     began = bench.now
     bench.turns(100)
-    assert 100 * SECONDS > 0.5 * (bench.now - began)
+    expect(100 * SECONDS > 0.5 * (bench.now - began), "slots mostly start executors")
 
 
 def test_one_long_first_task_is_not_taken_for_a_slow_start():

@@ -22,6 +22,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
+from tidegraph.filesystem.mounts import Mount, mount_table
 from tidegraph.runtime.confinement import gates, landlock, mounts, privileges
 from tidegraph.runtime.confinement.paths import (
     is_real,
@@ -84,13 +85,14 @@ class Policy(msgspec.Struct, frozen=True):
         around = [x for x in (*self.data, *self.read_only) if is_within(path, [x])]
         return max(around, key=len, default="") in self.data
 
-    def may_show(self, path: str) -> bool:
+    def may_show(self, path: str, table: tuple[Mount, ...] = ()) -> bool:
         """By any name. It is not touched."""
-        return self.shows(path) or any(self.shows(name) for _, name, _ in seeming_names([path]))
+        return self.shows(path) or any(self.shows(x) for _, x, _ in seeming_names([path], table))
 
     def in_sight(self, secrets: Iterable[str]) -> list[str]:
         """Every name of those that have one in an allowed folder. No other path is touched."""
-        names = set(filter(self.may_show, secrets))
+        table = mount_table()
+        names = {path for path in secrets if self.may_show(path, table)}
         names |= other_names(names)
         harmless = (name for name in names if not any(is_within(x, [name]) for x in self.data))
         return outermost(filter(is_real, harmless))

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import struct
 from collections import defaultdict
@@ -85,23 +86,31 @@ def other_names(real: Iterable[str], matters: Callable[[str], bool] = bool) -> s
     return found
 
 
-def seeming_names(real: Iterable[str]) -> Iterator[tuple[str, str, bool]]:
+def seeming_names(
+    real: Iterable[str], table: tuple[Mount, ...] = ()
+) -> Iterator[tuple[str, str, bool]]:
     """By the table of mounts alone: a part of one, its other name, and if that is a layer's."""
-    table = mount_table()
-    at = {mount.point: mount for mount in table}
+    table = table or mount_table()
+    for top in real:
+        yield from _seeming_names(top, table)
+
+
+@functools.lru_cache(1 << 12)  # a worker asks about every hidden path twice a second
+def _seeming_names(top: str, table: tuple[Mount, ...]) -> list[tuple[str, str, bool]]:
+    at, found = {mount.point: mount for mount in table}, []
     layers = [(mount.point, layer) for mount in table for layer in mount.layers]
     layers = [pair for pair in layers if pair[0] != "/"]  # a container's are named from outside
-    for top in real:
-        for path in {top, *(point for point in at if is_within(point, [top]))}:
-            own = next((at[x] for x in (path, *folders_above(path)) if x in at), None)
-            if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
-                continue  # a container may have covered it with ``/dev/null``
-            for part, name in _overlaps(path, own, table):
-                if name != path and not name.startswith(_KERNELS):
-                    yield part, name, False
-            for one, other in (*layers, *(pair[::-1] for pair in layers)):
-                if (rest := _below(path, one)) is not None:
-                    yield path, os.path.normpath(os.path.join(other, rest)), True
+    for path in {top, *(point for point in at if is_within(point, [top]))}:
+        own = next((at[x] for x in (path, *folders_above(path)) if x in at), None)
+        if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
+            continue  # a container may have covered it with ``/dev/null``
+        for part, name in _overlaps(path, own, table):
+            if name != path and not name.startswith(_KERNELS):
+                found.append((part, name, False))
+        for one, other in (*layers, *(pair[::-1] for pair in layers)):
+            if (rest := _below(path, one)) is not None:
+                found.append((path, os.path.normpath(os.path.join(other, rest)), True))
+    return found
 
 
 def _overlaps(path: str, own: Mount, table: Iterable[Mount]) -> Iterator[tuple[str, str]]:
