@@ -67,6 +67,9 @@ _HUNG_SECONDS: Final = 30.0  # a sync that takes longer is no reason for a clien
 _CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
 _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
+_QUIET_REPLAY_SECONDS: Final = 1.0  # or this long, once there is little else to do
+_QUIET_SHARE: Final = 0.1  # of the time since the last tick, in steps
+_SNAPSHOT_PRICE: Final = 4  # seconds that such a snapshot may take for each that it spares
 _LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
 _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
 _LEAST_LOG_BYTES: Final = 1 << 20  # or is longer than this, and than the room that is left
@@ -194,7 +197,7 @@ class StateWriter(NoState):
         self._fail = fail
         self._marks = Marks(cluster_file, cluster, mirror)
         self._loop = asyncio.get_running_loop()
-        self._disk = DaemonPool(1, "state-sync", linger=0.05)  # one thread, which keeps the order
+        self._disk = DaemonPool(1, "state-sync", linger=2.0)  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
         self._closed = False
 
@@ -209,11 +212,15 @@ class StateWriter(NoState):
         self._room = Room(self._path, core)
         self._unlogged: set[int] = set()  # graphs whose data there is no room for
         self._notices: list[Unsaved] = []  # of that, for the next step
+        self._unsaved: set[int] = (
+            set()
+        )  # all entries that are not ``whole``, and some that were not
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
         self._snapshot_at = self._retry_at = self._return_at = self._overflow_at = 0.0
-        self._replay_seconds = 0.0
+        self._replay_seconds = self._snapshot_seconds = 0.0
+        self._ticked = time.monotonic(), 0.0  # with the seconds to replay at that time
         self._step_began = time.monotonic()
 
         self._steps = self._synced = self.ledger.steps[self._epoch] = 0
@@ -230,6 +237,7 @@ class StateWriter(NoState):
 
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
+        self._unsaved.update(n for n, entry in self.ledger.graphs.items() if not entry.whole)
         if self._resumable:
             await self._disk.run(partial(self._mirror.adopt, self._path, self.ledger))
             self._next_log()
@@ -354,6 +362,7 @@ class StateWriter(NoState):
             logger.warning("no room in %s for the data of graph %d", self._root, graph.id)
         graph.whole = False
         self._unlogged.add(graph.id)
+        self._unsaved.add(graph.id)
         self._notices.append(Unsaved(graph.id))
 
     def obstacle(self, graph: int) -> str:
@@ -373,8 +382,11 @@ class StateWriter(NoState):
             self._snapshot.add_done_callback(lambda _: action())
 
     def shortage(self) -> str:
-        unsaved = {n for n, entry in self.ledger.graphs.items() if not entry.whole}
-        graphs = filter(None, map(self._graphs.get, self._core.graphs if unsaved else ()))
+        entries = filter(None, map(self.ledger.graphs.get, self._unsaved))
+        self._unsaved = unsaved = {entry.id for entry in entries if not entry.whole}
+        has_blobs = any(n in self._graphs.stored for n in unsaved)
+        known = self._core.graphs if has_blobs else self._core.graphs.keys() & unsaved
+        graphs = filter(None, map(self._graphs.get, known))
         living = (x for x in graphs if not unsaved.isdisjoint([x.id, *x.stored.values()]))
         if count := sum(not data.is_bare for data in living):
             return f"no room in {self._root} for {count} graphs, which a restart may fail"
@@ -531,6 +543,9 @@ class StateWriter(NoState):
         self._folder.news = hearing.news_of(self._core)
         self._tell_impatient()
         now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
+        (since, before), self._ticked = self._ticked, (now, self._replay_seconds)
+        is_quiet = self._replay_seconds - before < _QUIET_SHARE * (now - since)
+        worthwhile = max(_QUIET_REPLAY_SECONDS, self._snapshot_seconds / _SNAPSHOT_PRICE)
         if self._snapshot is not None or self._closed:
             return
         if (now < self._retry_at or slow) and not self._moving:
@@ -539,6 +554,7 @@ class StateWriter(NoState):
             not self._resumable
             or len(self._logs) > 1
             or self._replay_seconds > _REPLAY_SECONDS
+            or (is_quiet and self._replay_seconds > worthwhile)
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
             or self._room.is_tight()
@@ -564,8 +580,8 @@ class StateWriter(NoState):
             else:
                 await self._save_here()
         finally:
-            self._snapshot = None
-            self._overflow_at = began + _OVERFLOW_PATIENCE * (time.monotonic() - began)
+            self._snapshot, self._snapshot_seconds = None, time.monotonic() - began
+            self._overflow_at = began + _OVERFLOW_PATIENCE * self._snapshot_seconds
             if self._moving:
                 self._loop.call_soon(self.tick)
 
@@ -598,7 +614,7 @@ class StateWriter(NoState):
         state, number = self._path, self._number
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
         graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
-        left_out = self._room.too_large(self._sizes(), graphs, self._vital())
+        left_out = self._room.too_large(self._sizes(), graphs, self._vital)
         overflowing = self._may_overflow(left_out)
         left_out -= overflowing
         # A notice that has yet to be logged must still be true when it is.
@@ -608,6 +624,7 @@ class StateWriter(NoState):
             data, filed = self._graphs.find(n), sum(graph.filed.values())
             if data is None or data.broken:
                 graph.whole = False
+                self._unsaved.add(n)
                 graphs[n] = msgspec.structs.replace(graph, filed={})  # which are of no more use
             elif n in left_out and filed < graph.messages:
                 if graph.whole:
@@ -623,7 +640,7 @@ class StateWriter(NoState):
         ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
-        needed = [files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed]
+        needed = (files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed)
         chore = partial(files.file_user_data, unfiled, self._epoch, self._steps)
         child = snapshots.start((self._core, ledger), draft, chore, spools)
 
@@ -763,8 +780,8 @@ class StateWriter(NoState):
         self._loop.call_soon(self.tick)
 
     async def _consider_moving(self) -> None:
-        sizes, graphs = self._sizes(), self.ledger.graphs
         if self._mirror.stands_in:
+            sizes = self._sizes()
             jobs = self._with_sources(stakes.detached_jobs(self._core))
             needed = sum(sizes.get(n, 0) for n in (jobs if jobs or self.lapse else sizes))
             if await self._slow.run(partial(self._prepare_return, 2 * needed)):
@@ -772,7 +789,8 @@ class StateWriter(NoState):
             elif jobs:
                 self._return_at = time.monotonic() + _SHORTAGE_SECONDS
         elif self._is_mirrored():
-            left_out = self._room.too_large(sizes, graphs, self._vital())
+            sizes, graphs = self._sizes(), self.ledger.graphs
+            left_out = self._room.too_large(sizes, graphs, self._vital)
             unfiled = [n for n in left_out if sum(graphs[n].filed.values()) < graphs[n].messages]
             if unfiled:
                 self._moves_for_room(min(sizes[n] for n in unfiled))
