@@ -78,7 +78,7 @@ def test_slots_mostly_work_however_many_users_there_are():
     bench.turns(100)
     began = bench.now
     bench.turns(100)
-    expect(100 * SECONDS > 0.5 * (bench.now - began), "slots mostly start executors")
+    expect(0.5 * (bench.now - began) < 100 * SECONDS, "slots mostly start executors")
 
 
 def test_one_long_first_task_is_not_taken_for_a_slow_start():

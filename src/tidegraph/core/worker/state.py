@@ -220,7 +220,7 @@ class Lane:
         self.senior_since: dict[int, float] = {}  # by task: see ``crowding``
         self.halted = 0  # runs up to this one are handed back, unless they have started
         self.side_at = NEVER  # when it will have waited long enough: see ``side_slots``
-        self.usual_micros = 0  # of a recent run that started no executor again
+        self.usual_micros = 0  # of a recent run that was not its executor's first
         self.bulky = False  # it has large values: see ``units``
         self.unit, self.retried, self.prompt = 0, False, False  # as in the latest ``Assign``
 

@@ -25,8 +25,9 @@ def current(w: WorkerState) -> float:
 def note_runs(w: WorkerState, slot: Slot, news: Executed) -> None:
     """After a restart, the first run has had to import or compile what the ended executor had."""
     lane = slot.batch[news.assignments[0]].lane
-    if not news.restarted:
+    if len(news.micros) > 1 or (slot.client_since < slot.since and not news.restarted):
         lane.usual_micros = news.micros[-1]
+    if not news.restarted:
         return
     cost = w.now - slot.since - (sum(news.micros[1:]) + lane.usual_micros) / 1e6
     w.restarts = *w.restarts[1:], min(max(cost, 0.0), LONGEST_TENURE)
