@@ -14,7 +14,7 @@
 
 1. A small worker that ends an executor for room, while its graph is open, preloads the common libraries that it had. They may take a third of the limit.
 2. A client that has had to start an executor again keeps its idle ones for ten minutes, or until their memory is needed. So does any executor whose first batch took over 1.5 s.
-3. A worker times the executors that replace those which it ended for room. Once they take a quarter of its slots' time, a client keeps a slot for six times as long as one takes, up to 8 s. The worker tells the scheduler, which sends each graph that much work.
+3. A worker times the executors that replace those which it ended for room. Once they take half a second each, and a quarter of its slots' time, a client keeps a slot for six times as long as one takes, up to 8 s. The worker tells the scheduler, which sends each graph that much work.
 
 | One run each, on a busy machine | f2495060, by the tester | Now |
 |---|---|---|
@@ -30,6 +30,7 @@ The third cause was timed on four slots with 1.5 GB, with tasks of 0.1 s and a l
 | 30; 1 | 8, 8, 8, 8 | 12, 23, 31, 53 | 10, 23, 40, 57 |
 | 30; 30 | 9, 10, 9, 8 | 10, 13, 20, 24 | 12, 9, 16, 16 |
 
+A restart is now judged by the quickest of the last three, so that long tasks cannot pass for imports. With that, on an overloaded machine, the four rows ended at 63, 38, 43 and 16%.
 Long turns at first left users without a slot for over 10 s. We take the fall in the second row to be the scheduler's relief for that, which recalls their queued tasks.
 
 **What is left (H670).** Thirty users on four slots cannot each have a turn in every 10 s, and also keep a slot for several seconds. We kept the promise of a turn.

@@ -57,17 +57,17 @@ def test_clients_take_turns_by_the_batch_while_none_has_to_start_again():
 
 
 def test_slow_restarts_lengthen_turns_until_they_stop():
-    bench = Bench(2, start=0.5)
+    bench = Bench(2, start=0.6)
     bench.turns(100)
     assert all(20 <= turn <= 35 for turn in bench.turns(150) or [0])
-    assert bench.told() == pytest.approx(tenure.RATIO * 0.5, abs=0.3)
+    assert bench.told() == pytest.approx(tenure.RATIO * 0.6, abs=0.3)
     bench.start = 0.0
     bench.now += tenure.LASTS_SECONDS
     assert (set(bench.turns(20)), bench.told()) == ({1}, 0)
 
 
 def test_many_users_have_shorter_turns_so_that_none_waits_long():
-    bench = Bench(8, start=0.5)
+    bench = Bench(8, start=0.6)
     bench.turns(100)
     assert all(4 <= turn <= 7 for turn in bench.turns(100) or [0])
 

@@ -16,6 +16,7 @@ RATIO: Final = 6
 LASTS_SECONDS: Final = 60.0
 _BEGINS_ABOVE, _GOES_ON_ABOVE = 0.25, 0.1  # of the slots' time
 _RECENT_SECONDS: Final = 10.0
+_SLOW_SECONDS: Final = 0.5  # a plain fork takes far less, and is not worth slower sharing
 
 
 def current(w: WorkerState) -> float:
@@ -35,7 +36,7 @@ def note_runs(w: WorkerState, slot: Slot, news: Executed) -> None:
     w.wasted = cost + w.wasted * math.exp((w.wasted_at - w.now) / _RECENT_SECONDS)
     w.wasted_at = w.now
     share = w.wasted / _RECENT_SECONDS / w.settings.slots
-    if share > (_GOES_ON_ABOVE if before else _BEGINS_ABOVE):
+    if cost >= _SLOW_SECONDS and share > (_GOES_ON_ABOVE if before else _BEGINS_ABOVE):
         tenure = min(RATIO * cost, LONGEST_TENURE)
         w.tenure, w.tenure_until = (tenure + (before or tenure)) / 2, w.now + LASTS_SECONDS
 
