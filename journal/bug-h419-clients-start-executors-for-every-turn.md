@@ -19,7 +19,9 @@
 | One run each, on a busy machine | f2495060, by the tester | Now |
 |---|---|---|
 | Tasks a second, on two workers of 999 MB | 2 | 483 |
-| Sixty clients on eight slots, which work for | 40% | 82% |
+| Sixty clients on eight slots, which work for | 40% | 85% |
+
+The second had two cores to itself. On cores that were also running tests, it gave 52 to 82%.
 
 The third cause was timed on four slots with 1.5 GB, with tasks of 0.1 s and a library of 120 MB that takes 1 s to import. These are the shares of the slots' time in tasks, in four spans of 18 s.
 
