@@ -24,7 +24,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final, NoReturn
 
 from tidegraph.library_hooks import Hooks
-from tidegraph.usercode import imports, readers
+from tidegraph.usercode import assignments, commands, imports, readers
 from tidegraph.values import authors
 from tidegraph.values.unsent import Refusing, refuse_run
 
@@ -108,12 +108,12 @@ def named() -> set[str]:
     main = threading.main_thread().ident or 0
     # To hold this function's own frame would keep its callers' variables alive.
     other = None if main == threading.get_ident() else sys._current_frames().get(main)
+    script = authors.script_globals()
     for frame in (sys._getframe(1), other):
         while frame is not None:
             if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
-                _search(frame.f_code)
+                _search(frame.f_code, frame.f_globals is script)
             frame = frame.f_back
-    script = authors.script_globals()
     for value in list(script.values()):
         for part in list(vars(value).values()) if type(value) is type else (value,):
             if type(part) is FunctionType and part.__globals__ is script:
@@ -152,9 +152,11 @@ def _own_modules(_count: int, _last: str) -> list[ModuleType]:
     return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
 
 
-def _search(part: object) -> None:
+def _search(part: Any, is_scripts: bool = True) -> None:
     if id(part) not in _searched:
         _searched[id(part)] = part
+        if is_scripts:
+            assignments.note(part)
         for each in _add(part):
             in_the_script.update(each.co_names if type(each) is CodeType else ())
         in_the_script.update(re.findall(r"\w+", part) if type(part) is str else ())
@@ -201,7 +203,7 @@ def guarded(sent: Collection[str], withheld: dict[str, bytes]) -> Iterator[None]
     _Guarded.checks = withheld
     if found:
         os.environ.__class__ = os.environb.__class__ = _Guarded
-    if _Guarded.doubtful:
+    if found:
         _programs.activate(True)
     try:
         yield
@@ -344,11 +346,45 @@ class _Noting(os._Environ):  # type: ignore[type-arg]
         return iter([_Guarded._listed.setdefault(x, x) for x in super().__iter__()])
 
 
-def _start(original: Any, *arguments: Any, **named: Any) -> Any:
-    """A program that is given a copy of the variables has the worker's, as it would without."""
-    if isinstance(given := named.get("env"), dict | _Guarded):
-        named["env"] = _for_a_program(given)
-    return original(*arguments, **named)
+def _start(original: Any, process: Any, args: Any, *rest: Any, **named: Any) -> Any:
+    """A program has the worker's value of a variable, unless its text shows that it asks for it."""
+    given = named.get("env")
+    settled = _asked_by(args, named.get("shell", False), named.get("cwd"), given)
+    if given is None and settled:
+        data = vars(os.environ)["_data"]
+        given = {os.fsdecode(name): os.fsdecode(x) for name, x in data.items()}
+    if isinstance(given, dict | _Guarded):
+        merged = _for_a_program(given) | settled
+        named["env"] = {name: x for name, x in merged.items() if settled.get(name, "") is not None}
+    return original(process, args, *rest, **named)
+
+
+def _system(original: Any, command: Any) -> Any:
+    settled = _asked_by(command, True)
+    steps = (f"unset {name}; " if x is None else f"export {name}=; " for name, x in settled.items())
+    return original("".join(steps) + os.fsdecode(command))
+
+
+def _asked_by(
+    command: Any, is_for_a_shell: bool, cwd: Any = None, given: Any = None
+) -> dict[str, str | None]:
+    """Those that the script lacks, or has empty. Raises if its value was withheld."""
+    found: dict[str, str | None] = {}
+    if not isinstance(environ := os.environ, _Guarded):
+        return found
+    is_inherited = given is None or isinstance(given, _Guarded)
+    for name in sorted(commands.variables_in(command, is_for_a_shell, cwd)):
+        key = os.fsencode(name)
+        if not is_inherited:
+            if type(value := given.get(name)) is _Withheld:
+                value._raise()
+        elif key in environ.hidden and environ._data.get(key) == environ.hidden[key]:
+            found[name] = None
+        elif environ._is_doubtful(key):
+            if (check := environ.checks[name]) != _EMPTY:
+                _Withheld(name, check, environ._data.get(key))._raise()
+            found[name] = ""
+    return found
 
 
 def _spawn(original: Any, path: Any, argv: Any, env: Any, **named: Any) -> Any:
@@ -363,7 +399,7 @@ def _for_a_program(given: Any) -> dict[Any, Any]:
 _programs: Final = Hooks(
     {
         "subprocess": {"Popen.__init__": _start},
-        "os": dict.fromkeys(("posix_spawn", "posix_spawnp", "execve"), _spawn),
+        "os": {"posix_spawn": _spawn, "posix_spawnp": _spawn, "execve": _spawn, "system": _system},
     },
     everywhere=False,
 )

@@ -64,6 +64,11 @@ def is_for_the_script(key: bytes, is_listed: bool) -> bool:
     return not (may_be_its_own and _spells_out(module, name, len(sys.modules)))
 
 
+def is_left_to_the_worker(name: str) -> bool:
+    """Even if a program that a task starts asks for it."""
+    return bool(_matcher(f"{LIBRARIES_OWN} {IF_SPELT_OUT}")(name))
+
+
 @functools.cache
 def _matcher(patterns: str) -> Any:
     return re.compile("|".join(map(fnmatch.translate, patterns.split()))).match

@@ -20,7 +20,14 @@ from typing import Any, Final, NamedTuple
 import cloudpickle
 
 from tidegraph.errors import GraphError
-from tidegraph.usercode import accessors, common_set_ups, options, surroundings, warning_filters
+from tidegraph.usercode import (
+    accessors,
+    assignments,
+    common_set_ups,
+    options,
+    surroundings,
+    warning_filters,
+)
 from tidegraph.values import arrow_tokens, moved, set_keys, shared_seeds, units
 
 Values = dict[str, Any]
@@ -31,6 +38,7 @@ _ACCESSORS: Final = "registered accessors"  # among a library's options
 _UNCHANGED: Final = "unchanged options"  # likewise
 _REGISTERED: Final = "registered options"  # likewise
 _SPARED: Final = "spared the seed"  # likewise
+_ASSIGNED: Final = "assigned"  # a label
 _FOR_FILES: Final = "agg", "cairo", "pdf", "pgf", "ps", "svg"  # Matplotlib's backends
 _FROM_THE_SHELL: Final = ("future.", "mode.copy_on_write", "mode.data_manager")  # pandas' defaults
 _NUMPY_DEFAULTS: Final = {
@@ -66,6 +74,7 @@ def capture(warn: Callable[[str], None]) -> bytes:
             found[key] = values
     if "random" in found:
         found |= {f"{name}:{_SPARED}": {_SPARED: True} for name in shared_seeds.JITTERING}
+    found |= {f"{name}:{_ASSIGNED}": x for name, x in assignments.read().items()}
     for name, conventional in options.loaded().items():
         found[name] = found.get(name, {}) | conventional.read()
     for name, pair in list(options.registered.items()):
@@ -95,6 +104,8 @@ def module_of(key: str) -> str:
 def applied(key: str, module: Any, packed: bytes | Values) -> Any:
     """Gives a context manager. In a job that 0.3.0 stored, the values are not pickled apart."""
     values = moved.loads(packed) if isinstance(packed, bytes) else packed
+    if key.endswith(f":{_ASSIGNED}"):
+        return assignments.applied(values)
     if _SPARED in values:
         return shared_seeds.spared(module)
     if _REGISTERED in values:

@@ -13,8 +13,8 @@ from typing import Any, Final
 
 from tidegraph.client.own_modules import class_registrations, library_state, library_writes
 from tidegraph.client.own_modules.library_state import ITEM, Path, at, package_of
-from tidegraph.client.own_modules.set_ups import SCRIPT_ONLY
 from tidegraph.usercode import imports, usual_libraries
+from tidegraph.usercode.assignments import SCRIPT_ONLY
 from tidegraph.values import authors
 
 _FURTHEST: Final = 12  # calls

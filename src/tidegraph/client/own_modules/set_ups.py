@@ -36,11 +36,9 @@ from tidegraph.client.own_modules.own_source import (
     Use,
 )
 from tidegraph.usercode import inherited, options, usual_libraries
+from tidegraph.usercode.assignments import SCRIPT_ONLY
 from tidegraph.values import authors, units
 from tidegraph.values.imaging.image_loading import SET_UP
-
-SCRIPT_ONLY: Final = "# tidegraph: script only"
-"""A comment, on a statement that tasks can do without."""
 
 # What is left out of these costs a look at the library, or a refusal, and never an answer.
 _CARRIED: Final = re.compile(  # or else of no concern to a task
