@@ -42,27 +42,16 @@ The rule is core/files/repeating.py; reasons are in journal/when-a-writer-runs-a
 Design: journal/one-copy-of-a-module.md. Tests: tests/client/test_one_copy.py.
 
 ### Open, each listed with an expected failure
-- V550 pytest's rewritten test modules stay libraries. Imaging them would change every test in CI. Not tried.
-- V551 Datasets that 0.4.0 published for readers still take the reader's class. A refusal is possible (run `copying.needs_a_copy` on the chunks as it is opened), but would stop readers who share the owner's module.
-- V552 An unnamed class that is no global, nor an entry or attribute of one, is a copy in a later run. Needs a longer path in `_Images._path_to`.
-- V553 `clear()` of an empty set or deque that tasks have filled. The same holds for any reset to equal values (`X[:] = 0`) of a global that only NAMED functions change: "Shared state" in your-code.md, as in 0.4.0.
-- V554 A module's instance without `__eq__` is a copy as an argument (but for keys and markers) and as a result (but for markers). So is a module's lambda as a result. `Images.lend` could serve all arguments, at a reload of the modules after each task that changes one.
-- K632 `from inputs import OPTS` loads all of `inputs`.
+Their `bug-` files say what was tried.
+- V550, V552, V554 and K632 are narrower, and V556, V694 and N558 are as they were.
+- V551 Datasets that 0.4.0 published for readers still take the reader's class. A refusal is possible (run `copying.needs_a_copy` on the chunks as it is opened), but would stop readers who share the owner's module, whose datasets must still open.
 - V83 C code's `is`.
 
 ### Known by reading, with no test or line
-- Futures that go in one batch share a from-imported table: submit, reset, submit without waiting accumulates. 0.4.0 gave each call a copy.
-- A table that is both a script function's global and its argument is the module's, so a change shows in that graph's later tasks.
-- A returned closure carries a global that a task changed, and misses the script's later change of that very global.
-- An object that holds a random generator, and anything in a part that holds futures or persisted chunks, still goes as a second copy. So does a bound method's object.
-- A lent key is not checked between the tasks of one unit (`held` in runner._run).
-- Two SQLite connections to one name, of which the older one's file was replaced, are not told apart.
-- A worker whose file system gives other inode numbers (sshfs) refuses a module's file that is written after it was opened.
+- A reset to equal values (`X[:] = 0`) of a global that only NAMED functions change: "Shared state" in your-code.md, as in 0.4.0.
+- Loud: a worker whose file system gives other inode numbers (sshfs) refuses a module's file that is written after it was opened.
 - `kernel.path_mapped_at` has never run on macOS.
-
-### Leads from others
-- V556, V557 and N558 are listed, and were not tried.
-- With 130,000 small containers and keys in a module, an independent tester saw a call take 350 ms for 150 ms (one run). `Part._contents_now` and `_rooms` are the likely cost.
+- A Python that hides SQLite's symbols cannot tell two connections to one name apart.
 
 ### Advice
 Never edit the tree while tests run: forked parents keep old modules. What goes into a result's pickle must stay behind `own_definitions.has_module`, which is false for graphs of 0.4.0.
@@ -70,21 +59,17 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 ## Faithful copies
 
 ### Open, with an expected failure (tests/bugs/test_scripts_changes.py)
-- **V418, script's changes to a library.** Spike: judging the script as a module caught 2 of 2 needed changes and refused 6 of 10 ordinary scripts. Next: refuse only graphs whose code names the changed library. Expect many tests/bugs scripts to patch libraries.
-- **V418, variables that programs read.** Only reasoned about; nothing built (journal/bug-v418).
-- **N636.** `np.random.seed(None)` + a draw in the script counts as a seed. Next: give the script's generator `shared_seeds._noticing` bits by a post-import hook. Do not wrap `np.random.seed`: numba keys on that object.
-- **N624.** After the script's `np.random.seed`, deterministic calls that draw and drop a number (LassoCV, HistGradientBoosting, logm, liblinear) are refused. This is the price of V418's rule, and a regression for such scripts. `unused_draws.py` can excuse them one by one.
+- **V418, the script's calls that change a library.** Assignments travel. Judging the script as a module caught 2 of 2 needed changes and refused 6 of 10 ordinary scripts. Next: refuse only graphs whose code names the changed library.
+- **V418, variables that compiled code reads,** or a script that another one starts.
+- **N624.** `unused_draws.py` can excuse more calls, one by one.
+- **V693 and V695:** see [what was reproduced](bug-v693-v696-leads-of-copies.md).
 
-### Silent, by reading only, with no test
-- Draw-then-seed is seen only for the script's seed (streams.Scripts). A generator seeded by a module that only tasks import, or a module's own `Random`, still misses it (as in 0.4.0).
-- Two Clients in one script each get one task with the seed's numbers. The script's generator does not move on with a task's draws.
-- Python's `random` seeded before `import tidegraph` and then drawn from over 20,000 times is taken for unseeded, unless a module seeded it. `np.random.set_state` alone is no seed.
-- Tables keyed by `hash(x)`, or by `id` of something that no module holds; ids under 2**44 (non-PIE Pythons).
-- A kept hash with no recipe in an *argument or result* stays stale (refused only in images). Classes with pickling hooks get no recipe.
-- `Mapping.register(Own)` by the script after the first image, if nothing else in that part changes.
-- State that only C code has, in any library's pickle (only Shapely's grid is known).
-- Library markers that are empty lists or dicts, or class attributes; markers in the script's own functions and arguments.
-- V519: a task that imports a task-only module and sets an option in one graph; limits (csv, socket, recursion) that a task sets.
+### By reading only, with no test
+- Silent: tables keyed by the `id` of something that no module holds; ids under 2**44 (non-PIE Pythons).
+- Silent: state that only C code has, in any library's pickle (only Shapely's grid is known).
+- Silent: library markers that are empty lists or dicts, or class attributes.
+- V519: a task that imports a task-only module and sets an option in one graph.
+- Loud: a limit (csv, socket, recursion) that a task sets outlasts its graph. That was reproduced. To undo it would also undo what a library's import has set.
 - Stored 0.4.0 results in lossy_pickles' four kinds rely on `earlier_forms`; no fixture covers them.
 
 ### Needless refusals seen
@@ -94,7 +79,6 @@ Never edit the tree while tests run: forked parents keep old modules. What goes 
 ### Advice
 - `python -m tests.support.foreign_suites FOLDER` found six new kinds in ten minutes. Try packages with metaclasses (attrs, traitlets, param, lark, sympy).
 - Two tests depend on their order: test_settings' `cannot_be_applied` fails alone on 0.4.0 too, and test_module_values' `change_no_path` failed once when run mixed with other files (cause not found).
-- Speed lead from an independent tester: with 130,000 small containers a changed image took 8 s for 5 s. `ImagePickler.persistent_id` now scans each table's keys; not profiled.
 
 ## Writers
 

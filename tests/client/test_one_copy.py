@@ -434,6 +434,41 @@ def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
             expect(False, str(error))
 
 
+SECOND_COPIES = {
+    "V693: it holds a hash that the script worked out": (
+        "T = {hash('a'): 1}",
+        "client.submit(lambda: hash('a') in h.T).result()",
+    ),
+    "V693: an argument keeps the script's hash": (
+        "class K:\n def __init__(self): self.kept = hash('a') ^ 5\n"
+        " def __hash__(self): return self.kept\n def __eq__(self, other): return True",
+        "client.submit(lambda x: x in {h.K()}, h.K()).result()",
+    ),
+    "V694: what holds a generator goes by value, to be watched": (
+        "import random, types\nX = types.SimpleNamespace(r=random.Random(), t=[])",
+        "client.submit(lambda x=h.X: h.X.t.append(1) or x.t).result()",
+    ),
+    "V694: a returned function has its task's copy of a global": (
+        "M = []\ndef fit(): return M.append(5) or (lambda: sum(M))",
+        "(model := client.submit(h.fit).result()) and (h.M.append(1) or model() == 6)",
+    ),
+    "V694: a library's text is a marker only in a module": (
+        "import argparse",
+        "client.submit(lambda x: x is h.argparse.SUPPRESS, h.argparse.SUPPRESS).result()",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "reason", [pytest.param(x, marks=open_bug(x), id=x[:16]) for x in SECOND_COPIES]
+)
+def test_a_copy_passes_for_the_original(lone, load, reason):
+    source, question = SECOND_COPIES[reason]
+    pathlib.Path("h.py").write_text(source)
+    run_script(lone, f"import h\nopen('answer', 'w').write(str(bool({question})))")
+    expect(pathlib.Path("answer").read_text() == "True", "it did not")
+
+
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
     pathlib.Path("h.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')\nT = [1]")
     run_script(lone, "from h import T\nassert client.submit(lambda: T[0]).result() == 1")
@@ -579,6 +614,10 @@ CHANGES = {
         "class S: __slots__ = 'a', 'b'\nX = S(); X.a = 1\ndef get(): return hasattr(X, 'a')",
         "del h.X.a; h.X.b = 1",
     ),
+    "class is registered": (
+        "from collections.abc import Sized\nclass C: pass\ndef get(): return issubclass(C, Sized)",
+        "h.Sized.register(h.C)",
+    ),
     "class's name": ("class C: pass\ndef get(): return C.__name__", "h.C.__name__ = 'D'"),
     "array of texts": (
         "import numpy\nX = numpy.array(['a', 'b'], object)\ndef get(): return X[0]",
@@ -695,6 +734,26 @@ def test_a_database_whose_file_was_replaced_is_refused(run, load):
     helper.D.close()
 
 
+def test_so_it_is_beside_a_connection_to_the_new_file(run, load):
+    helper = load("""
+        import os, sqlite3
+        def made(n):
+            database = sqlite3.connect("a.db")
+            database.executescript(f"create table t (n); insert into t values ({n})")
+            return database
+        OLD = made(1)
+        os.rename("a.db", "old.db")
+        NEW = made(2)
+        def old(): return OLD.execute("select n from t").fetchall()
+        def new(): return NEW.execute("select n from t").fetchall()
+    """)
+    assert run(helper.new) == [(2,)]
+    with pytest.raises(GraphError, match="replaced or removed"):
+        run(helper.old)
+    helper.OLD.close()
+    helper.NEW.close()
+
+
 def test_a_module_without_source_is_refused_if_it_may_have_set_a_library_up(lone, load):
     pathlib.Path("s.py").write_text(
         "import mimetypes\nmimetypes.add_type('a/b', '.c1')\n"
@@ -720,16 +779,29 @@ def test_a_stub_package_is_no_own_module(run, monkeypatch):
 
 
 GAIN = 1
+OFFSETS = np.ones(1)
 
 
 def gain():
     return GAIN
 
 
-@open_bug("V550: a module that pytest has rewritten is imported again, as a library is")
-def test_a_change_to_a_test_module_reaches_tasks(run, monkeypatch):
-    monkeypatch.setitem(globals(), "GAIN", 2)
-    expect(run(gain) == 2, "the task imported the module")
+def scaled():
+    return gain() * OFFSETS[0]
+
+
+@pytest.mark.parametrize(("name", "value"), [("GAIN", 2), ("gain", lambda: 2)])
+def test_a_change_to_a_test_module_reaches_tasks(run, monkeypatch, name, value):
+    monkeypatch.setitem(globals(), name, value)
+    assert run(scaled) == run(lambda: scaled()) == 2
+    monkeypatch.undo()
+    assert run(scaled) == 1
+
+
+@open_bug("V550: only a literal or a function shows what a test module's import had made")
+def test_so_does_one_to_a_global_that_is_worked_out(run, monkeypatch):
+    monkeypatch.setitem(globals(), "OFFSETS", [2])
+    expect(run(scaled) == 2, "the task imported the module")
 
 
 OWNERS = {

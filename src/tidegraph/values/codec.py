@@ -52,6 +52,7 @@ from tidegraph.values import (
     own_definitions,
     own_records,
     randomness,
+    rewritten_modules,
     scripts,
     sentinels,
     sets,
@@ -209,6 +210,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif type(obj).__name__ in compiled.KINDS:
             compiled.check(obj)
         reduced = super().reducer_override(obj)
+        is_by_name = self.refers and reduced is NotImplemented and type(obj) is types.FunctionType
+        if is_by_name and rewritten_modules.needs_a_changed_global(obj):
+            reduced = self._dynamic_function_reduce(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
         if reduced is not NotImplemented and type(obj) is types.FunctionType:

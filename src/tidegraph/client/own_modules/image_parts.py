@@ -111,7 +111,6 @@ class Part:
         self._room = self._room_now()
         sets_held = (x for x in self._sized if type(x) is set and not x)
         self._clears = clearing.Watch([*sets_held, *opaque, *pickler.plain])
-        self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._contents = self._contents_now()
         watched = {*map(id, pickler.plain), *self.references}.difference(map(id, opaque))
         self._outline = Outline(setting.own, opaque, watched, memo)
@@ -202,7 +201,7 @@ class Part:
         contents += itertools.chain.from_iterable(self._exact)
         contents += itertools.chain.from_iterable(map(dict.keys, self._others))
         contents += itertools.chain.from_iterable(map(dict.values, self._unseen))
-        sizes: list[object] = [self._is_abstract and abc.get_cache_token()]
+        sizes: list[object] = [bool(self.classes) and abc.get_cache_token()]
         sizes += map(len, self._sized)
         sizes += map(dict.__len__, self._others)
         sizes += map(len, map(gc.get_referents, self._cells))

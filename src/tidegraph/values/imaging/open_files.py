@@ -34,6 +34,7 @@ _OF_DIALECTS: Final = (
     *("quotechar", "quoting", "skipinitialspace", "strict"),
 )
 _OF_VARIABLES: Final = "mask", "scale", "always_mask", "chartostring"
+_HAS_MOVED: Final = 20  # SQLITE_FCNTL_HAS_MOVED
 _REPLACED: Final = "its file was replaced or removed after it was opened"
 
 _mapped: Final = weakref.WeakKeyDictionary[Any, "_File"]()  # by ``mmap``
@@ -191,9 +192,22 @@ def reduce_database(database: Any) -> Any:
     if not (path := paths["main"]):
         return reduced
     numbers = _descriptors_named(os.path.basename(os.path.realpath(path)))
-    if not any(os.path.samestat(os.fstat(x), os.stat(path)) for x in numbers):
+    is_open = any(os.path.samestat(os.fstat(x), os.stat(path)) for x in numbers)
+    if not is_open or _has_moved(database):
         raise TypeError(_REPLACED)
     return _of_file(path, *reduced)
+
+
+def _has_moved(database: Any) -> bool:
+    """Another connection may have the new file open. Some Pythons hide SQLite's own functions."""
+    library = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
+    handle, answer = (
+        ctypes.c_void_p.from_address(id(database) + object.__basicsize__),
+        ctypes.c_int(),
+    )
+    if ask := getattr(library, "sqlite3_file_control", None):
+        ask(handle, b"main", _HAS_MOVED, ctypes.byref(answer))
+    return bool(answer.value)
 
 
 def _added_functions(database: Any) -> set[tuple[str, int]]:
