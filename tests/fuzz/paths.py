@@ -15,6 +15,11 @@ class Path(NamedTuple):
     families: Iterable[str] = FAMILIES.keys()  # those that it makes a difference to
 
 
+EVERY_CONE = {
+    "integrations.dask.layers.selection._FEWEST_TASKS": 0,
+    "client.compile.cones._TURNS": 0,
+    "client.compile.cones._NARROW_SHARE": 1 << 30,
+}
 PATHS = {
     "shared-memory": Path({}, {}),
     "sockets": Path({"share_memory": False}, {}),
@@ -23,6 +28,7 @@ PATHS = {
         {
             "graph.rewrites.layer.PIECES_PER_TASK": 0,
             "graph.rewrites.rechunk._FEWEST_POOLS": 4,
+            "graph.rewrites.spans._FEWEST_SPLITS": 3,
             "client.compile.exchanges._WORTH_SORTING": 2,
         },
         ["array", "xarray"],
@@ -44,6 +50,7 @@ PATHS = {
         ["array", "xarray", "mixed"],
     ),
 }
+PATHS["cones"] = Path({}, PATHS["layers"].constants | EVERY_CONE, ["array", "xarray"])
 
 _open = contextlib.ExitStack()
 

@@ -7,6 +7,7 @@ true until it takes it back. Nothing here reads the core's state.
 from collections import Counter
 from collections.abc import Callable
 from itertools import islice
+from typing import Final
 
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
@@ -15,6 +16,8 @@ from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
 Executor = tuple[int, int]  # a slot and a generation
+
+_SIDE_SLOTS: Final = 2
 
 
 class Conduct:
@@ -47,6 +50,8 @@ class Conduct:
         self._asking: set[int] = set()  # runs that hold a slot while they wait for a grant
         self._allotted: dict[str, int] = {}  # slots, by user
         self._extra: dict[int, int] = {}  # slots, by graph
+        self._prompt: set[int] = set()  # graphs whose latest assignment was
+        self._side: dict[int, io.Execute] = {}  # by slot: the latest batch that it was not lent for
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
         self._killed: list[int] = []  # slots, in this step
@@ -80,6 +85,7 @@ class Conduct:
             self._longest_hold = max(self._longest_hold, order.hold)
             self._allotted[order.user] = order.slots
             self._extra[order.graph] = order.extra
+            (self._prompt.add if order.prompt else self._prompt.discard)(order.graph)
             for name, flags in enumerate(order.flags, order.first):
                 self._users[name], self._graphs[name] = order.user, order.graph
                 self._tasks[name] = order.tasks[name - order.first]
@@ -287,7 +293,12 @@ class Conduct:
         if order.slot >= own:
             batches = [x.batch for x in self._worker.executors[own:] if x.batch]
             theirs = [x for x in batches if self._users[x.order.assignments[0]] == user]
-            check(len(theirs) < self._extra[order.graph], "a slot that was not lent:", order)
+            if len(theirs) >= self._extra[order.graph]:
+                check(order.graph in self._prompt, "a slot that was not lent:", order)
+                side = [x for x in batches if x.order is self._side.get(x.order.slot)]
+                is_first = not any(x in theirs for x in side)
+                check(is_first and len(side) < _SIDE_SLOTS, "too many side slots:", order)
+                self._side[order.slot] = order
 
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
