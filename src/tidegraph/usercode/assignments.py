@@ -31,6 +31,7 @@ _NOT_SENT: Final = re.compile(  # executors run on these, or they travel in anot
     r"|cloudpickle|dask\.config|msgspec|numba|tidegraph)\b"
 )
 _DATA: Final = re.compile(r"(collections|datetime|decimal|pathlib|re)\b|numpy(\.dtypes)?$")
+_WRAPPERS: Final = functools.partial, property, staticmethod, classmethod
 _MOST_BYTES: Final = 1 << 19  # they go in the preamble
 _ABSENT: Final = object()
 
@@ -144,7 +145,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             is_fit = is_scripts or is_named
         else:
             is_code = kind in (ModuleType, CodeType, CellType, BuiltinFunctionType, slice)
-            is_fit = is_code or kind is functools.partial or _DATA.match(str(kind.__module__))
+            is_fit = is_code or kind in _WRAPPERS or _DATA.match(str(kind.__module__))
         if not is_fit:
             raise TypeError(f"it holds {obj!r:.80}. Set it in a module's __tidegraph_setup__")
         return super().reducer_override(obj)
