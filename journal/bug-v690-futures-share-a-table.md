@@ -15,6 +15,6 @@
 | Put the submission in the function's pickle | A batch would no longer send the function once, and the executor would hear too late |
 | Drop the changed copy at each turn between graphs | Two graphs that fill a cache would undo each other's work every few milliseconds |
 
-**Cost.** One digest of those tables for each submission in each executor. The client already reads them for each. If calls change the table, each submission loads the modules again, as it already did when the script waited between them.
+**Cost.** One digest of those tables whenever an executor turns to another submission or graph. The client already reads them for each. If calls change the table, each submission loads the modules again, as it already did when the script waited between them.
 
 **Test.** `test_calls_that_share_a_graph_do_not_see_each_others_changes_to_a_table` and the next, in `tests/client/test_one_copy.py`.

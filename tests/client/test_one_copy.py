@@ -338,6 +338,12 @@ def test_a_table_that_only_the_script_uses_does_not_bring_its_module(lone, load)
     run_script(lone, script)
 
 
+def test_but_one_that_has_its_order_from_a_set_still_pairs_with_it(lone, load):
+    pathlib.Path("h.py").write_text("ORDER = list(set('abcdefgh'))")
+    same = "lambda: list(set('abcdefgh')) == ORDER"
+    run_script(lone, f"from h import ORDER\nassert client.submit({same}).result()")
+
+
 def test_a_module_does_not_need_one_that_only_names_its_table(run, load):
     base = load("import types\nS = types.SimpleNamespace(t=[1])\ndef get(): return S.t", "base")
     load("import base, mimetypes\nmimetypes.add_type('a/b', '.c')\nT = base.S.t")

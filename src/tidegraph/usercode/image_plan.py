@@ -47,3 +47,4 @@ class Plan(NamedTuple):
     classes: dict[str, tuple[str, int]] | None = None
     """By cloudpickle's ids, the places of those that their names do not find. None until 0.5.0."""
     renewals: int = 0  # see ``Part.has_lost_objects`` in ``client.own_modules.image_parts``
+    has_orders: bool = False  # from sets, which a call that has a table needs its module for

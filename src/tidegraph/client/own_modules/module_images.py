@@ -384,12 +384,15 @@ class _Images:
             for key, part in self._parts.items()
         ]
         every, inline = modules | {SHARED_PART: shared}, blobs.pop(b"", b"")
-        plan = Plan(every, self._aliases, parts, inline, self._unnamed(), self._renewals)
+        orders = self._sets is not None
+        plan = Plan(every, self._aliases, parts, inline, self._unnamed(), self._renewals, orders)
         refused = _needing({name for name, x in modules.items() if x.refusal}, modules)
         self._unfit = {
             part.name
             for (name, phase), part in self._parts.items()
-            if part.has_handles or (name in refused and phase != _TABLES) or name == SHARED_PART
+            if part.has_handles
+            or name == SHARED_PART
+            or (name in refused and (orders or phase != _TABLES))
         }
         head = pickle.dumps(plan, 5)
         set_up = [k for k, x in self._modules.items() if callable(x.globals.get(loading.SET_UP))]

@@ -296,10 +296,11 @@ class Images:
         return as_loaded.changed(names) if as_loaded else {}
 
     def load_tables(self, part: str) -> bool:
-        """Gives whether it is such a part."""
-        if is_tables := self._plan() is not None and part in self._copy().tables:
+        """Gives whether it is such a part, and will do without its module."""
+        plan = self._plan()
+        if will_do := plan is not None and not plan.has_orders and part in self._copy().tables:
             self._copy().load_tables(part)
-        return is_tables
+        return will_do
 
     def _records(self, module: str) -> own_records.Records:
         copy = self._copy()
