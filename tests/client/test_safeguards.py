@@ -58,7 +58,8 @@ def test_every_hook_is_in_the_registry(client, tmp_path):
             for target in table.targets
         }
 
-    known = {*registry.PUBLIC, *(x for speedup in registry.SPEEDUPS for x in speedup.targets)}
+    gains = (x for speedup in registry.SPEEDUPS for x in speedup.targets)
+    known = {*registry.PUBLIC, *(name for x in gains for name in x.split(" | "))}
     known |= {f"fsspec.{x}CacheFileSystem._download_async" for x in ("WholeFile", "Simple")}
     known |= {"fsspec._tempfile"}  # these three are drilled in the releases that have them
     known |= {"dask.Layer"}  # whose drill looks at the outcome

@@ -49,8 +49,13 @@ def _of_speedups() -> Iterator[Finding]:
     for gain, targets in SPEEDUPS:
         library = targets[0].partition(".")[0]
         tables = Hooks.all_active() if checks.version_of(library) else ()
-        if lacking := [x for x in targets if any(table.lacks(x) for table in tables)]:
+        if lacking := [x for x in targets if _is_lacking(x, tables)]:
             yield Finding("slowed", gain, f"{_versions([library])} has no {lacking[0]}")
+
+
+def _is_lacking(target: str, tables: Collection[Hooks]) -> bool:
+    """Under each of the names that releases have for it."""
+    return all(any(table.lacks(x) for table in tables) for x in target.split(" | "))
 
 
 def _of_releases() -> Iterator[Finding]:

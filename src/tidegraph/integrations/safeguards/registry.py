@@ -419,7 +419,7 @@ SPEEDUPS: Final = (
         (
             *_each("sklearn.", "BaseLibSVM.fit BaseHistGradientBoosting.fit _fit_liblinear"),
             *_each("sklearn.enet_coordinate_", "descent descent_gram descent_multi_task"),
-            *_each("sklearn.", "enet_coordinate_descent_sparse sparse_enet_coordinate_descent"),
+            "sklearn.enet_coordinate_descent_sparse | sklearn.sparse_enet_coordinate_descent",
             *_each("scipy.", "BarycentricInterpolator.__init__ _onenormest_m1_power"),
         ),
     ),
