@@ -98,6 +98,12 @@ def is_own(module: Any) -> bool:
     return spec is not None and (_is_own(spec) or spec.origin is None)
 
 
+def are_own_globals(named: Mapping[str, Any]) -> bool:
+    """Not those of a library in another prefix, as Spack or a ``.pth`` file adds to the path."""
+    is_elsewhere = "/site-packages/" in str(named.get("__file__"))
+    return authors.are_analysts(named) and (not is_elsewhere or named.get("__name__") in authors.SCRIPT)
+
+
 def would_be_own(name: str) -> bool:
     """Of a top-level module that has not been imported."""
     return name not in sys.modules and _is_own(PathFinder.find_spec(name))

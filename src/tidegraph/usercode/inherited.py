@@ -111,7 +111,7 @@ def named() -> set[str]:
     script = authors.script_globals()
     for frame in (sys._getframe(1), other):
         while frame is not None:
-            if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
+            if id(frame.f_code) not in _searched and imports.are_own_globals(frame.f_globals):
                 _search(frame.f_code, frame.f_globals is script)
             frame = frame.f_back
     for value in list(script.values()):
@@ -149,7 +149,7 @@ def _declared() -> Iterator[str]:
 @functools.lru_cache(maxsize=1)
 def _own_modules(_count: int, _last: str) -> list[ModuleType]:
     modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
-    return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
+    return [x for x in modules if vars(x).get("__file__") and imports.are_own_globals(vars(x))]
 
 
 def _search(part: Any, is_scripts: bool = True) -> None:

@@ -15,7 +15,6 @@ from types import CodeType, FrameType, ModuleType
 from typing import Any, Final
 
 from tidegraph.usercode import imports, usual_libraries
-from tidegraph.values import authors
 
 LIBRARIES_OWN: Final = (
     "SSL_* *_CA_BUNDLE AWS_* AZURE_* GOOGLE_* CLOUDSDK_* CDSAPI_* EARTHDATA_* HF_* "
@@ -49,7 +48,7 @@ def is_for_the_script(key: bytes, is_listed: bool) -> bool:
         frame, called = frame.f_back, frame.f_code.co_name
     module, name = str(frame.f_globals.get("__name__")), os.fsdecode(key)
     is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
-    if is_handed or authors.are_analysts(frame.f_globals) or _is_given_the_variables(frame):
+    if is_handed or imports.are_own_globals(frame.f_globals) or _is_given_the_variables(frame):
         return True
     if module == f"{_HERE}.surroundings" or _matcher(LIBRARIES_OWN)(name):
         return False
@@ -98,12 +97,12 @@ def _is_called_by_own_code(frame: FrameType) -> bool:
     module = frame.f_globals
     while frame.f_globals is module and frame.f_back:
         frame = frame.f_back
-    return authors.are_analysts(frame.f_globals)
+    return imports.are_own_globals(frame.f_globals)
 
 
 def _is_given_the_variables(frame: FrameType) -> bool:
     """By own code as an argument, and not by a default or by its own code."""
-    while (caller := frame.f_back) and not authors.are_analysts(caller.f_globals):
+    while (caller := frame.f_back) and not imports.are_own_globals(caller.f_globals):
         frame = caller
     if not caller or "environ" not in caller.f_code.co_names or "environ" in frame.f_code.co_names:
         return False
