@@ -292,7 +292,8 @@ class Driver:
                 self.logged.save_names(message.graph, message.blob, message.data)
             elif isinstance(message, BlobPiece):
                 self.stored.added(message)
-            await self.disk.keep_up()
+            if self.disk.is_behind() or self.disk.failure:
+                await self.disk.keep_up()
         await self.disk.keep_up(fully=True)
         for entry in stored:
             if not entry.whole:
@@ -300,11 +301,12 @@ class Driver:
         for entry in entries:
             self.stored.name(graphs[entry.id])
             if entry.whole:
-                self.jobs.resume(graphs[entry.id])
-            elif stakes.has_kept_values(self.core, entry.id):
+                continue
+            if stakes.has_kept_values(self.core, entry.id):
                 self._leave_bare(graphs[entry.id], stakes.unkept_calls(self.core, entry.id))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+        self.jobs.resume([graphs[entry.id] for entry in entries if entry.whole])
 
     def _once_durable(self, action: Callable[[], None]) -> None:
         """Do this when all that is in the inbox is."""
@@ -477,9 +479,9 @@ class Driver:
 
     def _forget_refused_graphs(self, client: int) -> None:
         """No ``ForgetGraph`` comes for a departed client's graphs that the core never took."""
-        for data in self.graphs:
-            if split_graph_id(data.id)[0] == client and views.owner(self.core, data.id) is None:
-                self.state.in_turn(partial(self._forget, data.id))
+        for graph in self.graphs.submitted_by(client):
+            if views.owner(self.core, graph) is None:
+                self.state.in_turn(partial(self._forget, graph))
         self.state.in_turn(partial(self._announce_if_ended, client))
 
     def _now(self) -> float:
@@ -550,7 +552,7 @@ class Driver:
     def _misses_workers(self) -> bool:
         core = self.core
         has_lost = any(core.now < x.time + core.settings.lease for x in core.deaths.values())
-        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
+        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.awake.values())
 
     def _close_bequest(self, name: PackName) -> None:
         assert self._keeper is not None and self._bequests is not None
@@ -573,7 +575,8 @@ class Driver:
             heard = {number: w.heard for number, w in self.core.workers.items()}
             self.state.once_synced(partial(setattr, self, "_durably_heard", heard))
         self._dispatch(instructions)
-        self.turns.review()
+        self.jobs.may_end.update(self.core.settled)
+        self.turns.stepped()
         self.files.review()
 
     def _dispatch(self, instructions: list[SchedulerInstruction]) -> None:
