@@ -2215,6 +2215,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Why |
 |---|---|
 | The expected failures of V552, V553, V554, V557, K632, N624, N636 and V418's `set_state` became tests that demand the same or more. Those of N636 and `set_state` moved to `test_scripts_seeds.py` | They are mended. What is left of V552, V554, K632 and N624 has a new expected failure each |
+| `test_every_hook_is_in_the_registry` splits a speed-up's target at ` \| `, as it does a drill's | Releases of scikit-learn have two names for one function. As strict |
 | V550's expected failure became a test. That of V418's variables now reads its variable with `printenv`, and a new test demands more of the `${NAME}` that it had | Those forms are mended, and the rest is not |
 
 ## Harnesses (0.5.0)

@@ -5,6 +5,7 @@
 import pathlib
 
 from tests.client.test_module_values import load, lone, run_script  # noqa: F401
+from tidegraph.usercode import imports
 
 ASSIGNS = """
     import calendar, colorsys, mimetypes, statistics, string, h
@@ -61,6 +62,13 @@ def test_one_that_cannot_be_sent_gives_a_warning(lone, load):
         assert "statistics.mean" in str(caught[0].message), caught[0]
     """
     run_script(lone, script)
+
+
+def test_a_library_in_another_prefix_is_not_the_script():
+    library = {"__name__": "lab.io", "__file__": "/opt/spack/lib/site-packages/lab/io.py"}
+    assert not imports.are_own_globals(library)
+    assert imports.are_own_globals(library | {"__name__": "__main__"})
+    assert imports.are_own_globals(library | {"__file__": "/home/ada/lab/io.py"})
 
 
 def test_a_notebooks_earlier_cell_counts_too(lone, load):

@@ -176,7 +176,10 @@ class _Description:
         if issubclass(kind, _DEFINITIONS):
             home = value.__globals__.get("__name__") if kind is FunctionType else value.__module__
             self.modules.add(str(home))
-            return f"{value.__module__}.{getattr(value, '__qualname__', '')}"
+            maker = value.__self__ if kind is BuiltinFunctionType else None
+            # A hook may have given a compiled function another ``__module__``, for its pickles.
+            module = maker.__name__ if type(maker) is ModuleType else value.__module__
+            return f"{module}.{getattr(value, '__qualname__', '')}"
         name = self._text(kind, depth)
         if kind is functools._lru_cache_wrapper and not depth:
             return f"{name} {value.cache_info().currsize}"

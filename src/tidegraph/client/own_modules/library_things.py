@@ -225,7 +225,7 @@ def _is_table(value: Any) -> bool:
 
 def _is_librarys(kind: Any) -> bool:
     module = str(kind.__module__)
-    return module not in ("builtins", "__main__") and module not in imports.own_modules([module])
+    return module not in ("builtins", "__main__") and not imports.is_imaged(module)
 
 
 @functools.cache
