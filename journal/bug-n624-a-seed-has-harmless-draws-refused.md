@@ -7,7 +7,7 @@
 **Cause.** Each draws from NumPy's shared generator, and nothing shows whether the answer depends on the number.
 
 **What was tried.** Draws for pauses and for an email's boundaries get a generator of their own, and four of scikit-learn's models are excused for the one number that they drop. `LassoCV` cannot be excused whole, since its splitter may really shuffle. To excuse every library would bring V418 back for `KMeans` and its like, whose answers would silently differ from run to run. 
-**Fix.** The excuse is now given where the number is drawn, and not for a whole fit. Coordinate descent, libsvm, liblinear's Newton solvers and boosting on a small table get a generator over the same bits, whose integers count as unused. The stream moves as it does serially, a splitter that shuffles still counts, and a fit's threads do no harm. `logm` and barycentric interpolation are excused whole. Their draws choose a number of terms and an order of products, so only rounding depends on them, and their last digits may differ from the serial run's.
+**Fix.** The excuse is now given where the number is drawn, and not for a whole fit. Coordinate descent, libsvm, liblinear's Newton solvers and boosting on a small table get a generator over the same bits, whose integers count as unused. The stream moves as it does serially, a splitter that shuffles still counts, and a fit's threads do no harm. A first version also excused `logm` and barycentric interpolation, since only rounding depends on their draws. An independent tester then got other digits than the serial run's in 19 of 24 cells (V734), so they raise again.
 
 **Cost.** Two reads of the generator's state for each such draw, and only after a seed.
 

@@ -16,6 +16,8 @@
 
 **Cost.** A call of Python for each `clear` of those classes in the script.
 
+**Still open** for a class whose own `clear` reaches none of those, as an independent tester found (V735).
+
 A reset that stores equal values, such as `X[:] = 0`, still leaves no trace. If only a module's named functions change `X`, that is the manual's "Shared state".
 
 **Test.** `test_clearing_a_container_that_only_tasks_have_filled_reaches_them`.

@@ -17,6 +17,6 @@
 
 **Cost.** A task that changes such an argument makes its executor load the modules again, without their caches.
 
-**Still open** for an object that holds anything that can change, and for a module's lambda as a result.
+**Still open** for an object that holds anything that can change or a library's value such as a `Timestamp` (V733, from an independent tester), and for a module's lambda as a result.
 
 **Test.** `test_a_modules_record_keeps_its_identity` and the next two, of which the last is an expected failure.

@@ -113,3 +113,12 @@ def test_tasks_that_draw_from_their_own_imports_seed_and_then_seed_differ(
 def test_a_seed_from_before_our_import_shows_after_many_draws():
     (generator := random.Random(0)).getrandbits(32 * 50_000)
     expect(shared_seeds._was_seeded(generator.getstate()[1]), "it was taken for chance")
+
+
+@open_bug("V695: a state by chance is not sent, since libraries put such states back too")
+def test_an_unseeded_state_that_is_put_back_repeats_its_numbers(client):
+    state = np.random.get_state()
+    first = client.submit(np.random.random).result()
+    np.random.set_state(state)
+    future = client.submit(np.random.random)
+    expect(future.exception() or future.result() == first, "it drew another number")

@@ -688,6 +688,14 @@ def test_clearing_a_container_that_only_tasks_have_filled_reaches_them(run, load
     assert pickle.loads(pickle.dumps(set.clear)) is set.clear
 
 
+@open_bug("V553: only the commonest classes tell of a clear that finds nothing")
+def test_so_does_clearing_any_other(run, load):
+    helper = load("X = bytearray()\ndef get(): return X.append(0) or len(X)")
+    run(helper.get)
+    helper.X.clear()
+    expect(run(helper.get) == 1, "the task's was not cleared")
+
+
 @pytest.mark.parametrize("change", ["T[99]['a'] = 1.0", "T[99]['b'] = T[99].pop('a')", "S.a = 2"])
 def test_a_change_shows_among_many_containers(load, change):
     helper = load("class C: pass\nS = C(); S.a = 1\nT = [{'a': 1} for _ in range(400)]")

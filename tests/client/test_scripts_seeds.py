@@ -174,10 +174,10 @@ UNUSED = [
     "covariance.GraphicalLasso().fit(X).precision_",
     "svm.LinearSVC().fit(X, Y > 1).coef_",
     "ensemble.HistGradientBoostingRegressor(max_iter=2).fit(X, Y).predict(X)",
-    "scipy.linalg.logm(X.T @ X)",
-    "scipy.interpolate.BarycentricInterpolator(X[:5, 0], Y[:5])(0)",
 ]
 USED = [
+    "scipy.linalg.logm(X.T @ X)",
+    "scipy.interpolate.BarycentricInterpolator(X[:5, 0], Y[:5])(0)",
     "linear_model.LassoCV(cv=2, alphas=5, selection='random').fit(X, Y).coef_",
     "svm.LinearSVC(dual=True, C=0.01).fit(X, Y > 1).coef_",
     "ensemble.HistGradientBoostingRegressor(max_iter=2, early_stopping=True).fit(X, Y).predict(X)",

@@ -100,8 +100,9 @@ def is_own(module: Any) -> bool:
 
 def are_own_globals(named: Mapping[str, Any]) -> bool:
     """Not those of a library in another prefix, as Spack or a ``.pth`` file adds to the path."""
-    is_elsewhere = "/site-packages/" in str(named.get("__file__"))
-    return authors.are_analysts(named) and (not is_elsewhere or named.get("__name__") in authors.SCRIPT)
+    if "/site-packages/" in str(named.get("__file__")):
+        return named.get("__name__") in authors.SCRIPT
+    return authors.are_analysts(named)
 
 
 def would_be_own(name: str) -> bool:

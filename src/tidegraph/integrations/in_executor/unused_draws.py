@@ -1,7 +1,6 @@
 """Some of scikit-learn's models draw a seed from ``numpy.random`` even when they will not use it.
 
-Such a draw repeats no numbers, so any number of tasks may make it: see ``values.streams``. So they
-may where SciPy draws only to choose an order of sums or a number of terms, which bears on rounding.
+Such a draw repeats no numbers, so any number of tasks may make it: see ``values.streams``.
 SciPy's Sobol and Halton samplers are the reverse. They go on by a count, and leave their generator
 as it is, so each sample is taken for a draw from that.
 """
@@ -36,7 +35,8 @@ def _shared() -> Any:
 @functools.cache
 def _dropping(kind: Any) -> Any:
     def randint(self: Any, *args: Any, **named: Any) -> Any:
-        return _drop(kind.randint, self, *args, **named)
+        with streams.unused_draws():
+            return kind.randint(self, *args, **named)
 
     return type(kind.__name__, (kind,), {"randint": randint})
 
@@ -44,11 +44,6 @@ def _dropping(kind: Any) -> Any:
 def _for_unused_seeds() -> Any:
     """It moves the shared generator on as a serial run does. Only its integers are excused."""
     return _dropping(_shared().__class__)(_shared()._bit_generator)
-
-
-def _drop(original: Any, *args: Any, **named: Any) -> Any:
-    with streams.unused_draws():
-        return original(*args, **named)
 
 
 def _fitting(is_random: Callable[..., bool]) -> Any:
@@ -108,8 +103,6 @@ def _sample(original: Any, sampler: Any, *args: Any, **named: Any) -> Any:
 
 _hooks: Final = Hooks(
     {
-        "scipy.interpolate._polyint": {"BarycentricInterpolator.__init__": _drop},
-        "scipy.linalg._matfuncs_inv_ssq": {"_onenormest_m1_power": _drop},
         "scipy.stats._qmc": {"QMCEngine.random": _sample},
         "sklearn.ensemble._hist_gradient_boosting.gradient_boosting": {
             "BaseHistGradientBoosting.fit": _fitting(_samples)

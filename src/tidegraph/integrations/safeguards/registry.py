@@ -415,12 +415,11 @@ SPEEDUPS: Final = (
         ),
     ),
     Speedup(
-        "running calls that hardly use what they draw at once",
+        "fitting unseeded models at once",
         (
             *_each("sklearn.", "BaseLibSVM.fit BaseHistGradientBoosting.fit _fit_liblinear"),
             *_each("sklearn.enet_coordinate_", "descent descent_gram descent_multi_task"),
             "sklearn.enet_coordinate_descent_sparse | sklearn.sparse_enet_coordinate_descent",
-            *_each("scipy.", "BarycentricInterpolator.__init__ _onenormest_m1_power"),
         ),
     ),
     Speedup("telling a seed from one by chance", ("numpy.RandomState",)),
