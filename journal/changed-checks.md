@@ -2238,6 +2238,6 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Why |
 |---|---|
 | The simulator lets a salvaged graph run and be closed. It checks that it has importers, keeps its failure, and starts only tasks that it had started before | [J506](bug-j506-dataset-is-lost-for-a-failed-sibling.md). A suspended graph still may start nothing |
-| T311's expected failure is replaced by `test_stranded_files.py`, which demands the error for nine ways of looking | Stricter |
+| T311's expected failure is replaced by `test_stranded_files.py`, which demands the error within one graph, as it did, and for ten ways of looking in later ones | Stricter |
 | T313's expected failure is replaced by a test that demands the pause, its reason and right answers | Its worker was awaited as active, which the fix forbids. The old form remains for two mounts with one source |
 | The stand-ins for `srun` pass over all of its options | It has four, where it had one |

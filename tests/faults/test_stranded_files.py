@@ -8,6 +8,7 @@ import tempfile
 import uuid
 from pathlib import Path
 
+import dask
 import pandas as pd
 import pytest
 
@@ -67,6 +68,17 @@ def test_whatever_looks_for_one_raises(rig, local):
     assert on(rig, "A", (local / "part-a").read_text) == "1"
     on(rig, "A", shutil.rmtree, batch)
     assert not on(rig, "B", (batch / "day").exists)
+
+
+def test_so_does_a_later_task_of_one_graph(rig, local):
+    with dask.annotate(resources={"B": 1}):
+        before = dask.delayed(os.listdir)(local)  # so that B has met the graph already
+    with dask.annotate(resources={"A": 1}):
+        written = dask.delayed(lambda _: (local / "part").write_text("1"))(before)
+    with dask.annotate(resources={"B": 1}):
+        found = dask.delayed(lambda _: os.listdir(local))(written)
+    with pytest.raises(RuntimeError, match=f"went on without {local}/part"):
+        rig.client.submit(found).result(PATIENCE)
 
 
 def test_but_each_machine_may_have_its_cache_and_its_leftovers(rig, local):

@@ -24,7 +24,7 @@ def name_of(array: Any) -> str:
 def is_repeated(array: Any) -> bool:
     if not (names := fencing.current().repeated) or fencing.is_late():
         return False
-    return _real(name_of(array)) in _all_real(names)
+    return (name := _real(name_of(array))) in _all_real(names) and not _has_served(name)
 
 
 def note(array: Any, indexer: Any, values: Any) -> None:
@@ -32,6 +32,13 @@ def note(array: Any, indexer: Any, values: Any) -> None:
     part = ascii([name, *((cell, selection) for cell, selection, *_ in indexer)]).encode()
     content = repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
     fencing.note_read(xxh3_64_intdigest(part), xxh3_64_intdigest(content), name)
+
+
+def _has_served(folder: str) -> bool:
+    """A follower has lifted its fence, so no store can change it again, and followers may."""
+    fences = fencing.current()
+    followed = (x for x in fences.by_folder.items() if x[1] in fences.followed)
+    return any(_real(own) == folder and not os.path.isdir(fence) for own, fence in followed)
 
 
 @functools.lru_cache(maxsize=16)
