@@ -2240,4 +2240,5 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | The simulator lets a salvaged graph run and be closed. It checks that it has importers, keeps its failure, and starts only tasks that it had started before | [J506](bug-j506-dataset-is-lost-for-a-failed-sibling.md). A suspended graph still may start nothing |
 | T311's expected failure is replaced by `test_stranded_files.py`, which demands the error within one graph, as it did, and for ten ways of looking in later ones | Stricter |
 | T313's expected failure is replaced by a test that demands the pause, its reason and right answers | Its worker was awaited as active, which the fix forbids. The old form remains for two mounts with one source |
+| `test_dropped_data_may_stop_only_once_it_has_no_reader` plants its bug in `imports.retire` | That function has moved. What it demands is the same |
 | The stand-ins for `srun` pass over all of its options | It has four, where it had one |

@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT
 from tidegraph.core.scheduler.policy.capacity import limits
-from tidegraph.core.scheduler.safety import lifecycle, stopping
+from tidegraph.core.scheduler.safety import imports, stopping
 from tidegraph.protocol.control import Assign, Manner
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NONE_SIZE
@@ -334,12 +334,12 @@ def test_a_unit_that_is_reported_in_part_excuses_no_failure(monkeypatch, is_whol
 @pytest.mark.parametrize("is_hasty", [False, True])
 @pytest.mark.parametrize("steps", [1, 2])
 def test_dropped_data_may_stop_only_once_it_has_no_reader(monkeypatch, steps, is_hasty):
-    def stop_at_once(s: Cluster, g: Graph, retire=lifecycle._retire) -> None:
+    def stop_at_once(s: Cluster, g: Graph, retire=imports.retire) -> None:
         retire(s, g)
         stopping.cancel_runs(s, g, Manner.STOP)
 
     if is_hasty:
-        monkeypatch.setattr(lifecycle, "_retire", stop_at_once)
+        monkeypatch.setattr(imports, "retire", stop_at_once)
     world = World(Conditions())
     world.add_worker(Machine("w1", "host1", slots=2))
     client, options = world.add_client(), {"persist": True, "harmless": False}
@@ -347,8 +347,8 @@ def test_dropped_data_may_stop_only_once_it_has_no_reader(monkeypatch, steps, is
     jobs = [client.submit(Plan("siblings", [[], []], [30.0] * 2, [8] * 2, [0, 1], **options))]
     for step in range(steps):
         world.run_for(1.0)
-        shape, imports = ([[], [0]], [0.0, 0.1], [8] * 2, [0, 1]), {0: (jobs[-1].plan, step)}
-        jobs.append(client.submit(Plan(f"reader{step}", *shape, imports=imports, **options)))
+        shape, read = ([[], [0]], [0.0, 0.1], [8] * 2, [0, 1]), {0: (jobs[-1].plan, step)}
+        jobs.append(client.submit(Plan(f"reader{step}", *shape, imports=read, **options)))
     world.run_for(1.0)
     assert jobs[0].starts == [1, 1]
     for job in jobs[:-1]:
