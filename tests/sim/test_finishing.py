@@ -62,6 +62,18 @@ def test_a_failing_graph_can_still_be_cancelled(retry_seconds, force):
     assert job.failure.ending is jobs.Ending.RAISED and not running(world)
 
 
+def test_a_kill_that_is_asked_for_again_and_again_ends_on_a_late_worker():
+    world = cluster(1, slots=2)
+    job = world.add_client().submit(one_bad_input(1e6, acts=dict.fromkeys(range(6), 0.0)))
+    world.run_for(5.0)
+    world.scheduler.members()[0].up.lag = 2.0
+    world.scheduler.post(io.CancelRequested(job.graph))
+    while not job.removed:
+        assert world.now < 30
+        world.scheduler.post(io.KillRequested(job.graph))
+        world.run_for(0.5)
+
+
 def test_no_task_queues_behind_a_run_that_is_left_to_finish():
     world = cluster(2)
     plan = Plan("failing", [[], []], [1.0, 1e3], [LARGE] * 2, [0, 1], raises={0: 1}, harmless=False)

@@ -196,11 +196,19 @@ def cancel(s: Cluster, g: Graph) -> None:
 
 
 def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
+    """A client keeps asking. If each were a new order, no late worker could answer the latest."""
     if g.is_unwanted or (g.submit.separate and request.tasks):
-        g.repairs.forced.update(request.tasks or [EVERY_TASK])
+        repairs, tasks = g.repairs, request.tasks or [EVERY_TASK]
+        orders = *repairs.stopping.items(), *((x.ticket, w) for w, x in repairs.replaced.items())
+        is_new = not repairs.forced.issuperset(tasks) or any(
+            worker not in repairs.stops or ticket > repairs.stops[worker].ticket
+            for ticket, worker in orders
+        )
+        repairs.forced.update(tasks)
         if g.is_kept_for_readers:
             cancel_runs(s, g, Manner.STOP)
-        _stop_finishing(s, g)
+        if is_new:
+            _stop_finishing(s, g)
 
 
 def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
