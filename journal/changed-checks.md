@@ -2215,12 +2215,21 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Why |
 |---|---|
 | The expected failures of V552, V553, V554, V557, K632, N624, N636 and V418's `set_state` became tests that demand the same or more. Those of N636 and `set_state` moved to `test_scripts_seeds.py` | They are mended. What is left of V552, V554, K632 and N624 has a new expected failure each |
+| `test_every_hook_is_in_the_registry` splits a speed-up's target at ` \| `, as it does a drill's | Releases of scikit-learn have two names for one function. As strict |
+| V550's expected failure became a test. That of V418's variables now reads its variable with `printenv`, and a new test demands more of the `${NAME}` that it had | Those forms are mended, and the rest is not |
 
 ## Harnesses (0.5.0)
 
 | Change | Why |
 |---|---|
 | C431's script removes the state's folder again if the running scheduler has just added a file to it | It once could not stage its case. What it demands is the same |
+
+## Side slots (0.5.0)
+
+| Change | Why |
+|---|---|
+| The simulator lets a batch use a slot that was not lent, if its graph's latest assignment was prompt. It checks that a worker has at most two such batches, and one for a user | [Side slots](side-slots.md). Any other use of an extra slot still fails, and caps are judged as before |
+| The planted bug `deleted-value-spilled` quotes the store's new lines | It is the same bug, and the same test catches it |
 
 ## Compression (0.5.0)
 
@@ -2240,6 +2249,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Why |
 |---|---|
 | The simulator lets a salvaged graph run and be closed. It checks that it has importers, keeps its failure, and starts only tasks that it had started before | [J506](bug-j506-dataset-is-lost-for-a-failed-sibling.md). A suspended graph still may start nothing |
-| T311's expected failure is replaced by `test_stranded_files.py`, which demands the error for nine ways of looking | Stricter |
+| T311's expected failure is replaced by `test_stranded_files.py`, which demands the error within one graph, as it did, and for ten ways of looking in later ones | Stricter |
 | T313's expected failure is replaced by a test that demands the pause, its reason and right answers | Its worker was awaited as active, which the fix forbids. The old form remains for two mounts with one source |
+| `test_dropped_data_may_stop_only_once_it_has_no_reader` plants its bug in `imports.retire` | That function has moved. What it demands is the same |
 | The stand-ins for `srun` pass over all of its options | It has four, where it had one |

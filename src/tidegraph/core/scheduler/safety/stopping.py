@@ -14,7 +14,6 @@ Once its answer is in, later graphs with effects wait for it as for a cancelled 
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
@@ -143,9 +142,9 @@ def let_finish(s: Cluster, g: Graph) -> bool:
     return bool(has_strays or g.repairs.stopping or g.repairs.stops or g.repairs.replaced)
 
 
-def _stop_finishing(s: Cluster, g: Graph, told: Iterable[int] = ()) -> None:
+def _stop_finishing(s: Cluster, g: Graph) -> None:
     workers = {*g.repairs.stopping.values(), *g.repairs.stops}
-    for worker in sorted(workers.difference(told)):
+    for worker in sorted(workers):
         s.cancel(worker, g, [], Manner.STOP)
     for worker in sorted(g.repairs.replaced.keys() - workers):
         _stop_replaced(s, g, worker, g.repairs.replaced[worker].tasks)
@@ -197,14 +196,19 @@ def cancel(s: Cluster, g: Graph) -> None:
 
 
 def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
+    """A client keeps asking. If each were a new order, no late worker could answer the latest."""
     if g.is_unwanted or (g.submit.separate and request.tasks):
-        # A client asks again and again, and only the answer to the latest order would count.
-        tasks = request.tasks or [EVERY_TASK]
-        told = list(g.repairs.stops) if g.repairs.forced.issuperset(tasks) else []
-        g.repairs.forced.update(tasks)
+        repairs, tasks = g.repairs, request.tasks or [EVERY_TASK]
+        orders = *repairs.stopping.items(), *((x.ticket, w) for w, x in repairs.replaced.items())
+        is_new = not repairs.forced.issuperset(tasks) or any(
+            worker not in repairs.stops or ticket > repairs.stops[worker].ticket
+            for ticket, worker in orders
+        )
+        repairs.forced.update(tasks)
         if g.is_kept_for_readers:
             cancel_runs(s, g, Manner.STOP)
-        _stop_finishing(s, g, told)
+        if is_new:
+            _stop_finishing(s, g)
 
 
 def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:

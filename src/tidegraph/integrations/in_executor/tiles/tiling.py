@@ -16,6 +16,7 @@ from typing import Any, Final
 import numpy as np
 
 from tidegraph.graph.recipes.deferring import Trail
+from tidegraph.values import sharing
 
 Shape = tuple[int, ...]
 Index = tuple[slice, ...]
@@ -24,7 +25,8 @@ TILE_BYTES: Final = (
     768 << 10
 )  # for the average call. With less, Python's own time outweighs the gain
 _FEWEST_TILES: Final = 4
-_SHORTEST_RUN: Final = 2048  # bytes that lie together, or reading them is slow
+_LEAST_SAVED: Final = 6 << 20  # of temporaries. Less stays in a core's share of the cache anyway
+_SHORTEST_RUN: Final = 8192  # bytes that lie together, or reading them is slow
 _MOST_CALLS: Final = 256
 _SPARE_BYTES: Final = 16 << 20  # of arguments that may be kept, beyond three chunks
 _ALL: Final = slice(None)
@@ -106,7 +108,8 @@ class Calls:
             lengths = {axis: n for axis, n in lengths.items() if (axis, n) in own and n > 3}
             arrays |= {id(x): x for x in call.sources if type(x) is np.ndarray}
             size = max(size, call.cells * call.itemsize)
-        kept = sum(sorted(x.nbytes for x in arrays.values() if 0 not in x.strides)[:-1])
+        dense = sorted((x for x in arrays.values() if 0 not in x.strides), key=lambda x: x.nbytes)
+        kept = sum(sorted({id(sharing.owner(x)): x.nbytes for x in dense}.values())[:-1])
         if math.prod(n // 2 for n in lengths.values()) < _FEWEST_TILES or (
             self._calls and (kept > 2 * size + _SPARE_BYTES or len(self._calls) > _MOST_CALLS)
         ):
@@ -124,12 +127,13 @@ class Calls:
             if call.is_view and call in wanted:
                 wanted.update(x for x in call.sources if type(x) is Call)
         rest = [x for x in calls if x.is_view and x in wanted]
-        gains = any(x.gains_alone or not (x.is_view or x in wanted) for x in calls)
-        if gains and self._make_in_tiles(wanted.difference(rest)):
+        spared = {x: 2 * x.gains_alone + (not (x.is_view or x in wanted)) for x in calls}
+        saved = sum(count * x.cells * x.itemsize for x, count in spared.items())
+        if saved > _LEAST_SAVED and self._make_in_tiles(wanted.difference(rest)):
             for call in set(calls).difference(rest):
                 call.finish(call.value)
             calls[:] = rest
-        del call, wanted, rest
+        del call, wanted, rest, spared
         self._arrays.clear()
         calls.reverse()
         while calls:  # each value is freed after its last use
