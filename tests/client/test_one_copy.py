@@ -440,36 +440,41 @@ def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
             expect(False, str(error))
 
 
-SECOND_COPIES = {
-    "V693: it holds a hash that the script worked out": (
+SECOND_COPIES = [
+    (
+        open_bug("V693: it holds a hash that the script worked out"),
         "T = {hash('a'): 1}",
         "client.submit(lambda: hash('a') in h.T).result()",
     ),
-    "V693: an argument keeps the script's hash": (
+    (
+        open_bug("V693: an argument keeps the script's hash"),
         "class K:\n def __init__(self): self.kept = hash('a') ^ 5\n"
         " def __hash__(self): return self.kept\n def __eq__(self, other): return True",
         "client.submit(lambda x: x in {h.K()}, h.K()).result()",
     ),
-    "V694: what holds a generator goes by value, to be watched": (
+    (
+        open_bug("V694: what holds a generator goes by value, to be watched"),
         "import random, types\nX = types.SimpleNamespace(r=random.Random(), t=[])",
         "client.submit(lambda x=h.X: h.X.t.append(1) or x.t).result()",
     ),
-    "V694: a returned function has its task's copy of a global": (
+    (
+        open_bug("V694: a returned function has its task's copy of a global"),
         "M = []\ndef fit(): return M.append(5) or (lambda: sum(M))",
         "(model := client.submit(h.fit).result()) and (h.M.append(1) or model() == 6)",
     ),
-    "V694: a library's text is a marker only in a module": (
+    (
+        open_bug("V694: a library's text is a marker only in a module"),
         "import argparse",
         "client.submit(lambda x: x is h.argparse.SUPPRESS, h.argparse.SUPPRESS).result()",
     ),
-}
+]
 
 
 @pytest.mark.parametrize(
-    "reason", [pytest.param(x, marks=open_bug(x), id=x[:16]) for x in SECOND_COPIES]
+    ("source", "question"),
+    [pytest.param(*x, marks=bug, id=bug.kwargs["reason"][:16]) for bug, *x in SECOND_COPIES],
 )
-def test_a_copy_passes_for_the_original(lone, load, reason):
-    source, question = SECOND_COPIES[reason]
+def test_a_copy_passes_for_the_original(lone, load, source, question):
     pathlib.Path("h.py").write_text(source)
     run_script(lone, f"import h\nopen('answer', 'w').write(str(bool({question})))")
     expect(pathlib.Path("answer").read_text() == "True", "it did not")
