@@ -334,7 +334,7 @@ def test_a_retry_does_not_silently_repeat_what_a_cones_finished_loads_appended(c
     try:
         job.retry().result()
     except TaskError as error:
-        assert "could not be undone" in str(error)  # noqa: PT017
+        assert "could not be undone" in str(error)
     rows = manifest.read_text().split()
     assert len(rows) == len(set(rows))
 
