@@ -6,6 +6,7 @@ An independent tester found it in [cones](cones.md), before they were released. 
 
 **Fix.** A run that raises after a finished member has changed a path now counts as lost. So its files are undone before the retry, or the retry fails with `UnrepeatableRun`.
 
-**Cost.** Loads that append to one file cannot be retried, unless the job has `keep_going` or `retries`, which give each its own cone. What a finished load has sent to a server is sent again, as after a death.
+**Still open.** What a finished load has sent to a server is sent again, which keeps the name V736. And loads that append to one file cannot be retried, which is N640. Each has an expected failure. `keep_going` or `retries` avoids both, by giving each load its own cone.
+A whole fix would keep a failed cone's finished values for the retry, or take several loads only if their code is known or has `side_effects=False`. The second would leave a task for each small chunk of most graphs.
 
 **Test.** `test_a_retry_does_not_silently_repeat_what_a_cones_finished_loads_appended`.

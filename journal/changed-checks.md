@@ -2253,3 +2253,4 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | T313's expected failure is replaced by a test that demands the pause, its reason and right answers | Its worker was awaited as active, which the fix forbids. The old form remains for two mounts with one source |
 | `test_dropped_data_may_stop_only_once_it_has_no_reader` plants its bug in `imports.retire` | That function has moved. What it demands is the same |
 | The stand-ins for `srun` pass over all of its options | It has four, where it had one |
+| N730's first test, one array program, is replaced by `test_the_rules_keep_any_graph_in_order_and_its_outputs_apart` | Stricter. A guard now drops unsound cones, so the program would pass with the bug. The new test reads the guard's verdict on 400 random graphs, and fails with the bug put back |

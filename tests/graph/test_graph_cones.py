@@ -3,6 +3,9 @@
 import operator
 import os
 import pickle
+import socket
+import socketserver
+import threading
 import time
 
 import dask
@@ -11,6 +14,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import BugShows, open_bug
 from tests.fuzz.observing import first_difference, observe
 from tests.fuzz.paths import EVERY_CONE
 from tests.graph.serial_runner import Run, columns
@@ -317,26 +321,73 @@ def test_a_cone_starts_no_further_load_once_its_job_is_stopping(client, tmp_path
         assert job.retry().result().tobytes() == expected.tobytes()
 
 
-def test_a_retry_does_not_silently_repeat_what_a_cones_finished_loads_appended(client, tmp_path):
-    (manifest := tmp_path / "manifest").write_text("day\n")
+def retried_after_day_40(client, folder, note):
+    """The error of the retry, if it has one. Each load that succeeds calls ``note``."""
 
     def load(block_id=None, shape=None):
-        if block_id[0] == 40 and not (tmp_path / "arrived").exists():
+        if block_id[0] == 40 and not (folder / "arrived").exists():
             raise FileNotFoundError("day 40")
-        with manifest.open("a") as file:
-            file.write(f"{block_id[0]}\n")
+        note(f"{block_id[0]}\n")
         return made(block_id)
 
     job = client.submit(field(600, load=load).sum(0, split_every=4))
     with pytest.raises(FileNotFoundError):
         job.result()
-    (tmp_path / "arrived").touch()
+    (folder / "arrived").touch()
     try:
         job.retry().result()
     except TaskError as error:
-        assert "could not be undone" in str(error)
-    rows = manifest.read_text().split()
+        return error
+    return None
+
+
+def appending(manifest):
+    def note(line):
+        with manifest.open("a") as file:
+            file.write(line)
+
+    manifest.write_text("day\n")
+    return note
+
+
+def test_a_retry_does_not_silently_repeat_what_a_cones_finished_loads_appended(client, tmp_path):
+    error = retried_after_day_40(client, tmp_path, appending(tmp_path / "manifest"))
+    assert error is None or "could not be undone" in str(error)
+    rows = (tmp_path / "manifest").read_text().split()
     assert len(rows) == len(set(rows))
+
+
+@open_bug("N640: a retry is refused if a cone's finished loads have added to a file")
+def test_a_retry_goes_on_after_loads_that_appended(client, tmp_path):
+    if error := retried_after_day_40(client, tmp_path, appending(tmp_path / "manifest")):
+        assert "could not be undone" in str(error)
+        raise BugShows(error)
+
+
+@open_bug("V736: a retry sends again what a cone's finished loads had sent to a server")
+def test_a_retry_does_not_send_again_what_finished_loads_had_sent(client, tmp_path):
+    rows = []
+
+    class Table(socketserver.StreamRequestHandler):
+        def handle(self):
+            rows.append(self.rfile.readline())
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Table) as server:
+        address = server.server_address
+
+        def insert(line):
+            with socket.create_connection(address) as connection:
+                connection.sendall(line.encode())
+                connection.recv(1)  # until it has the row
+
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert retried_after_day_40(client, tmp_path, insert) is None
+        finally:
+            server.shutdown()
+    assert len(set(rows)) == 600
+    if len(rows) > 600:
+        raise BugShows(f"{len(rows) - 600} rows were sent twice")
 
 
 def test_the_larger_piece_of_a_chunk_is_cut_by_the_cone_that_needs_it():
