@@ -11,3 +11,5 @@
 **Cost.** In a cluster that has carried little lately, the verdict waits for three readings after the trial begins. That is about 1 s, or 6 s on a thousand workers.
 
 **Test.** `tests/sim/test_large_rechunks.py`, and `test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand`.
+
+**Open.** With random data, on a machine at twice its load, the script lost about 500 values in each of three runs. One was of the fix as above, and the others had packing on and off. One of those isolated nobody, so it lost them in some other way. It has not been run on a quiet machine since.

@@ -124,6 +124,13 @@ Use `tests/upgrade/make_states.py` with CI's own Python patch release (3.11.7, a
 
 - With 10,000 kept futures, a drain on busy cores may not save them all in its grace. [K415](bug-k415-kept-results-fill-the-scheduler.md) has what to try.
 - The simulator never sends `Backlog` or `Unread`, and no planted bug covers the new rules of drains.
-- The fixes for K411 to K414 and H411 to H414 have run on one machine only. With K413's, ten idle workers still made the merges 1.7 times as slow, on busy cores.
+- With K413's fix, ten idle workers still made the merges 1.7 times as slow, on busy cores.
+- [The night's tail](the-night-on-a-hundred-machines.md#what-stands-in-the-way-of-twice-the-limit) may be longer for packing, or for the cap on merges.
+- The price of a theft among strangers is a guess of one second, and has only been simulated.
+- In one trace, merges of small rechunks stood for 15 simulated seconds behind larger ones.
+- The simulator's seed 15224 ends with "a copy is left behind": a confirmed cache stays listed on a silent, draining worker.
+- Not run since the speed work: the storm, late replies, 10,000 queued jobs, a restart with 20,000 ended jobs, and a drain of 10,000 futures.
+- Thousands of queued jobs that write still cost their square, since `TurnQueue` walks all turns.
+- `test_options_and_secrets_stay_with_the_client_that_set_them` fails if its process has imported xarray. It expects a task's option to outlast its graph, which V519's fix ended.
 - A worker that drains with no scheduler saves only kept graphs, and so not the results of other graphs' finished writers.
 - `test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running` once hung in its last `cancel()`, under load. The cause is unknown.
