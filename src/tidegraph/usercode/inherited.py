@@ -16,6 +16,7 @@ import functools
 import hashlib
 import itertools
 import os
+import posix
 import re
 import sys
 import threading
@@ -205,6 +206,8 @@ def guarded(sent: Collection[str], withheld: dict[str, bytes]) -> Iterator[None]
         os.environ.__class__ = os.environb.__class__ = _Guarded
     if found:
         _programs.activate(True)
+        if getattr(os.system, "__wrapped__", None) is posix.system:
+            posix.system = os.system  # which is where a pickle names it
     try:
         yield
     finally:
