@@ -148,6 +148,16 @@ N for needless failures, and K for what had been written down as a limit.
 - [Where a night's processor time goes](night-account.md)
 - [A worker's own bundles, and what a new link costs](own-bundles.md)
 
+## The speed of 0.5.0
+
+- [Where the time went on f2495060](where-the-time-went-on-f2495060.md), and [the night afterwards](the-night-on-a-hundred-machines.md)
+- [Cones](cones.md), [tiles](tiles.md), [joined splits](joined-splits.md) and [packed transfers](packed-transfers.md)
+- [Exchanges get their turn](exchanges-get-their-turn.md)
+- [The stencil on a thousand workers](the-stencil-on-a-thousand-workers.md)
+- [Dormant graphs and lines](only-awake-graphs.md), and [thousands of jobs](thousands-of-jobs.md)
+- [Side slots](side-slots.md)
+- [Patches that were not chosen](patches/README.md)
+
 ## Failures and recovery
 
 - [What a death costs: checkpoints, and when to recompute](recovery.md)

@@ -134,3 +134,15 @@ Use `tests/upgrade/make_states.py` with CI's own Python patch release (3.11.7, a
 - `test_options_and_secrets_stay_with_the_client_that_set_them` fails if its process has imported xarray. It expects a task's option to outlast its graph, which V519's fix ended.
 - A worker that drains with no scheduler saves only kept graphs, and so not the results of other graphs' finished writers.
 - `test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running` once hung in its last `cancel()`, under load. The cause is unknown.
+
+## Speed
+
+- Nothing times a load before it is fused, so sixteen slow ones in a row run one after another. The floors of cones were reasoned, and not raced. Timing through `persist` and `to_zarr` alone was not done.
+- Dask's own suites have met cones only in part: 1,006 tests of seven array modules, by hand.
+- Tiles can make a short formula on chunks of 4 to 8 MB up to 1.5 times slower, on one core with a free memory bus. A series that warns only in a late tile is made twice.
+- Without a cone, a joined split stores each load once more. One such case was 16% slower.
+- The simulator never ends executors for room, so no soak meets a client's longer turn on a slot. When that was forced on, the judge of priorities failed.
+- Without xarray in the script, an xarray option that a task sets still outlasts its graph (V519).
+- A client's first submission takes 0.7 s with fourteen small modules of its own, mostly in `set_ups.refusals`.
+- Libraries that `pip install --target` has put on the path count as the analyst's code, so the variables that they name are sent.
+- The last fixes for V418 (assignments in libraries, and variables in shell commands) and V550 have had no independent tester. An assignment that cannot be sent gives only a warning.
