@@ -2254,3 +2254,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | `test_dropped_data_may_stop_only_once_it_has_no_reader` plants its bug in `imports.retire` | That function has moved. What it demands is the same |
 | The stand-ins for `srun` pass over all of its options | It has four, where it had one |
 | N730's first test, one array program, is replaced by `test_the_rules_keep_any_graph_in_order_and_its_outputs_apart` | Stricter. A guard now drops unsound cones, so the program would pass with the bug. The new test reads the guard's verdict on 400 random graphs, and fails with the bug put back |
+
+## Tiles (0.5.0)
+
+| Change | Why |
+|---|---|
+| `test_tiles.py` draws 300 programs and runs each with and without cones, where it first drew 400 and ran each once | The test is new in this release, and runs more in all. An independent tester noted that seeds 300 to 399 no longer run |
