@@ -146,3 +146,11 @@ Use `tests/upgrade/make_states.py` with CI's own Python patch release (3.11.7, a
 - A client's first submission takes 0.7 s with fourteen small modules of its own, mostly in `set_ups.refusals`.
 - Libraries that `pip install --target` has put on the path count as the analyst's code, so the variables that they name are sent.
 - The last fixes for V418 (assignments in libraries, and variables in shell commands) and V550 have had no independent tester. An assignment that cannot be sent gives only a warning.
+- In a cone, a load that calls `keep_files()` ends the whole cone's log, so a retry may repeat earlier loads' appends. A retry also rewrites their remote files. Both are by reading.
+- Loads that return one reused buffer share it in a cone. Eight reductions of such loads were right, but none had two loads alive at once.
+- With `keep_going`, a load that fails may stop unrelated results of its cone. That was seen only in compiling.
+- V418's assignments do not travel if they are by `+=`, `setattr` or a computed key, to a from-imported instance, or in a library that only a function imports.
+- In a script's function, a from-imported float is not the very one that a module's table holds. That is so on 0.4.0 too, and has no test.
+- The hooks on `posix_spawn`, `posix_spawnp` and `execve` probably cannot be pickled, as that on `os.system` could not.
+- After a drain of 10,000 futures with no storage, the first read had not ended in 40 s.
+- H415 was closed on one run of a variant of its script.

@@ -36,6 +36,19 @@ The scheduler was held to its share by stopping it for the rest of each tenth of
 | No healthy worker isolated in three calm nights | **Not shown.** Two of the three isolated workers, and gave up 188 and 18 values. The one machine that we identified lost 143 of its 250 processor seconds to its host |
 | A cold night and peak memory no worse | Met for the cold night. The median machine's peak was 10.2 GB for 10.4, but more was spilled: 78 to 91 GB, for 57 and 72 |
 
+## One machine
+
+The night of 80 GB with Zarr and seed 14, which nothing was tuned to, on 32 quiet cores. The commits took turns, and gave one digest.
+
+| | f2495060 | 0c05e4e3 |
+|---|---|---|
+| Seconds | 36.0, 33.5, 31.9 | 20.3, 20.5, 19.8 |
+| Processor seconds: executors; the scheduler | 614 to 684; 15 to 18 | 405 to 422; 8 |
+| Small graphs' slowest 1% | 2.6, 1.3, 1.0 | 1.4, 1.2, 0.7 |
+| Peak GB, of which 11 were there at the start | 29.4, 30.2, 30.7 | 31.4, 32.3, 32.4 |
+
+So it takes 0.61 of the time, which meets the target, and is 4.4 times its limit. **Peak memory is 2 GB worse,** and the cause was not found.
+
 ## Where the time goes
 
 [The table before the speed work](where-the-time-went-on-f2495060.md) says how these are counted. Times are seconds.
